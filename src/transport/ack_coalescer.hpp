@@ -37,7 +37,7 @@ struct alignas(64) PendingAck {
   // At most one call for each `member_index`.
   void add_arrival_offset(const Profile& profile, std::uint32_t member_index, Picoseconds now) {
     auto offset = static_cast<std::uint64_t>((now - open_time).count());
-    if (profile.reports_arrival_offsets) [[unlikely]] {
+    if (profile.reports_arrival_offsets()) [[unlikely]] {
       offset = std::min<std::uint64_t>(offset >> profile.arrival_offset_shift, 0xff)
                << (8 * member_index);
     }
@@ -63,7 +63,7 @@ struct alignas(64) PendingAck {
   // Requires `arrived` != 0.
   [[nodiscard]] Picoseconds compute_mean_arrival_offset(const Profile& profile) const {
     const std::uint64_t sum =
-        profile.reports_arrival_offsets
+        profile.reports_arrival_offsets()
             ? std::uint64_t{sum_offsets(std::bit_cast<ArrivalOffsets>(arrival_offsets))}
                   << profile.arrival_offset_shift
             : arrival_offsets;

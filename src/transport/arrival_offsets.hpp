@@ -28,9 +28,9 @@ struct MemberDelays {
 
 inline void insert_arrival_offsets(const Profile& profile, PacketHeader& header,
                                    const ArrivalOffsets& offsets) {
-  if (profile.balances_labels) {
+  if (profile.paths.has_member_labels) {
     header.ack.advertisement.retired_links = std::bit_cast<std::array<LinkCode, 4>>(offsets);
-  } else if (profile.balances_uplinks) {
+  } else if (profile.balances_uplinks()) {
     insert_compact_offsets(header, offsets);
   }
 }
@@ -40,7 +40,7 @@ inline void insert_arrival_offsets(const Profile& profile, PacketHeader& header,
                                                         const PacketHeader& header,
                                                         float mean_delay) {
   const ArrivalOffsets offsets =
-      profile.balances_labels
+      profile.paths.has_member_labels
           ? std::bit_cast<ArrivalOffsets>(header.ack.advertisement.retired_links)
           : extract_compact_offsets(header);
   const std::uint64_t offset_unit = std::uint64_t{1} << profile.arrival_offset_shift;
@@ -55,8 +55,8 @@ inline void insert_arrival_offsets(const Profile& profile, PacketHeader& header,
 [[nodiscard]] inline PathAdvertisement extract_advertisement(const Profile& profile,
                                                              const PacketHeader& header) {
   PathAdvertisement advertisement = header.ack.advertisement;
-  advertisement.retired_links =
-      profile.balances_labels ? kEmptyAdvertisement.retired_links : extract_retired_links(header);
+  advertisement.retired_links = profile.paths.has_member_labels ? kEmptyAdvertisement.retired_links
+                                                                : extract_retired_links(header);
   return advertisement;
 }
 

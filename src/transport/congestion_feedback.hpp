@@ -32,6 +32,31 @@ struct SendLimit {
   Picoseconds time{0};             // The earliest for that stripe.
 };
 
+// A stripe that a connection has just sent.
+struct Transmission {
+  float wire_size;
+  float backlog;  // Wire bytes that are left to send.
+  std::uint32_t unacknowledged_count = 0;
+  std::uint32_t in_flight_count = 0;
+};
+
+// What the stripe tells the receiver.
+struct GrantUsage {
+  bool is_limited = false;  // A higher grant would be used.
+  // The backlog ends within a round trip or a packet, when the other senders can first use this
+  // share.
+  bool is_finishing = false;
+};
+
+// What congestion control knows about the queues in which a stripe may wait.
+struct CongestionStatus {
+  bool is_receiver_overloaded = false;  // Since the stripe was sent.
+  bool may_overflow = false;  // A full queue may have dropped the packet with no other sign.
+  // In which the connection's packets in flight are delivered. A deep buffer can hold them all.
+  Picoseconds flight_time{0};
+  Picoseconds min_query_interval{0};  // For a peer that is known to be busy.
+};
+
 // What one ACK, or one loss to congestion, says about the path. Times are in picoseconds.
 struct CongestionFeedback {
   Picoseconds send_time;

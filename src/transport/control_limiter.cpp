@@ -6,7 +6,7 @@ namespace spray::transport {
 // idle first. A backlog of over a timeout takes one probe in each sixteenth of a timeout.
 PlaneMask ControlLimiter::admit_behind_backlog(const NicContext& nic, const PacketHeader& header,
                                                PlaneMask ready_planes, Picoseconds now) {
-  if (!nic.profile->has_control_priority) {
+  if (!nic.profile->is_fabric()) {
     // A late ACK only delays the next ones, which repeat its cumulative sequence.
     return header.kind == PacketKind::kAck && ready_planes == 0 ? 0 : header.plane_mask;
   }

@@ -28,7 +28,7 @@ bool Endpoint::register_region(MemoryKey key, std::uint64_t base_address, std::u
 bool Endpoint::revoke_region(MemoryKey key) { return receiver_.revoke_region(key); }
 
 void Endpoint::reserve_connections(std::uint32_t send_count, std::uint32_t receive_count) {
-  sender_.reserve_connections(*nic_.profile, send_count);
+  sender_.reserve_connections(send_count);
   receiver_.reserve_connections(receive_count);
 }
 
@@ -51,13 +51,8 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
       break;
     case PacketKind::kProbe:
       receiver_.handle_probe(nic_, health_, header, member, now);
-      if (nic_.profile->has_control_priority) {
-        sender_.handle_peer_probe(nic_, header, member.plane, now);
-        held_probes_.handle_probe(nic_, {header, member.plane}, now);
-      }
-      if ((header.flags & HeaderFlags::kRequestsPause) != 0) {
-        sender_.request_data_pause(*nic_.profile, now);
-      }
+      sender_.handle_peer_probe(nic_, health_, header, member.plane, now);
+      held_probes_.handle_probe(nic_, {header, member.plane}, now);
       break;
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);
@@ -114,7 +109,7 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
     if (stripe.header.plane_mask == 0) [[unlikely]] {
       continue;
     }
-    if (profile.has_bounded_delay) {
+    if (profile.is_fabric()) {
       report_congestion(stripe.header, now);
     }
     // A NIC can be the arbiter of its own loss report.

@@ -97,8 +97,8 @@ class Endpoint {
   // Runs expired timers, and fills `stripe` if there is one to send now. Every byte of `stripe` is
   // then defined. After it returns false, get_next_deadline() is later than `now`.
   [[nodiscard]] bool poll_stripe(Picoseconds now, Stripe& stripe);
-  // Of the latest data stripe. With Profile::balances_labels, the driver sends each member with its
-  // own label, and PacketHeader::label routes only the ACK.
+  // Of the latest data stripe. With PathTraits::has_member_labels, the driver sends each member
+  // with its own label, and PacketHeader::label routes only the ACK.
   [[nodiscard]] const MemberLabels& get_member_labels() const {
     return sender_.get_member_labels();
   }

@@ -19,6 +19,16 @@ struct NicContext {
         random_state(hash_values(shared_profile.seed, nic)),
         leaf_shares{shared_profile.equal_uplink_share, 1, 0} {}
 
+  // The ports with a link signal, or all if none has one.
+  [[nodiscard]] PlaneMask get_up_planes() const {
+    return select_nonempty(up_planes, location.plane_mask);
+  }
+  // Whether a control packet would wait for over a round trip at each port in `planes`. Earlier
+  // probes may then be queued rather than lost, and more packets would delay their replies.
+  [[nodiscard]] bool has_port_backlog(PlaneMask planes, Picoseconds now) const {
+    return ports.find_earliest_idle_time(planes) > now + profile->round_trip;
+  }
+
   // Queues a control packet on each of `planes`, and returns its header for the remaining fields.
   PacketHeader& queue_control_packet(PacketKind kind, NicId destination, PlaneMask planes,
                                      std::uint32_t label) {

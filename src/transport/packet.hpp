@@ -113,7 +113,8 @@ struct AckFields {
   std::uint8_t last_member : 4;   // The index of the latest one to arrive.
   std::uint8_t trim_share;        // Of the recent packets from all senders, in 1/255.
   std::uint8_t leaf_plane_count;  // ShareFields::plane_count of the receiver.
-  // With Profile::balances_labels no link is retired, and `retired_links` holds ArrivalOffsets.
+  // With PathTraits::has_member_labels no link is retired, and `retired_links` holds
+  // ArrivalOffsets.
   PathAdvertisement advertisement;
 };
 

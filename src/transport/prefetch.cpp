@@ -42,6 +42,12 @@ void Receiver::prefetch_state(PrefetchLevel level, std::uint32_t stripe_count) c
   }
 }
 
+void Sender::prefetch_policies(std::uint32_t connection_index) const {
+  congestion_.visit(
+      [&](const auto& controller) { return controller.prefetch_connection(connection_index); });
+  paths_.visit([&](const auto& policy) { return policy.prefetch_connection(connection_index); });
+}
+
 void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
   recovery_.get_stripes().prefetch_state(level, turn_count);
   if (level == PrefetchLevel::kQueues) {
@@ -53,9 +59,7 @@ void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const
     if (level == PrefetchLevel::kRecords) {
       prefetch_object(connection);
       scheduler_.prefetch_connection(index);
-      congestion_.prefetch_window(index);
-      path_selector_.prefetch_labels(index);
-      label_balancer_.prefetch_connection(index);
+      prefetch_policies(index);
     } else {
       if (connection.writes.has_unsent_packets()) {
         prefetch_object(writes_[connection.writes.get_current_index()]);
@@ -74,13 +78,11 @@ void Sender::prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) co
   const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   if (level == PrefetchLevel::kRecords) {
     prefetch_object(stripe);
-    label_balancer_.prefetch_stripe(stripe_id);
+    paths_.visit([&](const auto& policy) { return policy.prefetch_stripe(stripe_id); });
   } else if (level == PrefetchLevel::kDependents) {
     prefetch_object(connections_[stripe.connection_index]);
     scheduler_.prefetch_connection(stripe.connection_index);
-    congestion_.prefetch_window(stripe.connection_index);
-    path_selector_.prefetch_labels(stripe.connection_index);
-    label_balancer_.prefetch_connection(stripe.connection_index);
+    prefetch_policies(stripe.connection_index);
   } else if (level == PrefetchLevel::kWindows) {
     const SendConnection& connection = connections_[stripe.connection_index];
     if (stripe.write_index != connection.writes.get_current_index()) {

@@ -4,8 +4,10 @@
 #include <bit>
 
 #include "transport/bits.hpp"
+#include "transport/congestion/congestion_controller.hpp"
 #include "transport/congestion_feedback.hpp"
 #include "transport/packet.hpp"
+#include "transport/path/path_policy.hpp"
 
 namespace spray::transport {
 namespace {
@@ -25,8 +27,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
       plane_count(fabric_topology.get_config().plane_count),
       port_count(count_bits(fabric_topology.get_location(0).plane_mask)),
       has_trimming(fabric_topology.get_config().trimming),
-      has_bounded_delay(true),
-      has_control_priority(true),
+
       packet_time(link_rate.compute_serialization_delay(config.mtu + kHeaderSize)),
       header_time(link_rate.compute_serialization_delay(kHeaderSize)) {
   const FabricConfig& fabric = fabric_topology.get_config();
@@ -62,8 +63,6 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   target_delay = drain_time * 5 / 8;
   derive_common_constants();
 
-  balances_planes = retires_planes && port_count > 1;
-  weighs_delays = retires_planes;
   max_excess_delay =
       std::min(packet_time * sequence_range / port_count - round_trip, config.timeout / 8);
   balance_packet_count = static_cast<std::uint32_t>(
@@ -71,17 +70,17 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
                  16.0F * static_cast<float>(port_count), 0x1p15F));
 
   nic_count = fabric.get_nic_count();
-  grants_rates = config.congestion_control == CongestionControl::kAdaptive;
+
   if (grants_rates && fabric.spine_count < fabric.nics_per_leaf) {
     slot_time = packet_time * fabric.nics_per_leaf / fabric.spine_count;
     paces_uplinks = true;
-    balances_uplinks = retires_planes;
+
     // The reports take at most 1/200 of the arbiter's ports.
     demand_report_interval =
         std::max(round_trip, 200 * header_time * fabric.nics_per_leaf / port_count);
     equal_uplink_share = divide(packet_time, slot_time);
   }
-  reports_arrival_offsets = balances_labels || balances_uplinks;
+
   single_label_interval = std::max(64 * packet_time, round_trip / 2);
 }
 
@@ -119,18 +118,13 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
   probe_interval = network.max_scheduling_delay;
   plane_probe_interval = probe_interval / 2;
   planes_per_lossy_plane = 2;  // A loss lowers the window of all planes.
-  recycles_labels = balances_labels = false;
 }
 
 void Profile::derive_common_constants() {
-  const bool is_adaptive = config.path_selection == PathSelection::kAdaptive;
-  const bool is_source_routed = config.path_label == PathLabel::kSourceRoute;
-  const bool is_striped = is_adaptive || config.path_selection == PathSelection::kOblivious;
-  stripe_size = is_striped ? std::min(port_count, kMaxStripeSize) : 1;
-  retires_planes = is_adaptive;
-  retires_links = is_adaptive && is_source_routed;
-  recycles_labels = config.path_selection == PathSelection::kReps;
-  balances_labels = is_adaptive && !is_source_routed;
+  paths = PathPolicy(*this).visit([]<typename Policy>(const Policy&) { return Policy::kTraits; });
+  grants_rates = CongestionController(*this).visit(
+      []<typename Controller>(const Controller&) { return Controller::kGrantsRates; });
+  stripe_size = paths.is_striped ? std::min(port_count, kMaxStripeSize) : 1;
 
   const auto count_sent_packets = [&](Picoseconds duration) {
     return static_cast<float>(port_count) * divide(duration, packet_time);
@@ -164,7 +158,7 @@ void Profile::derive_common_constants() {
 }
 
 NicLocation Profile::get_location(NicId nic) const {
-  if (topology != nullptr) {
+  if (is_fabric()) {
     return topology->get_location(nic);
   }
   return {.leaf = nic,

@@ -18,6 +18,15 @@ struct HostNetwork {
   Picoseconds max_scheduling_delay = std::chrono::milliseconds{10};
 };
 
+// What a path policy needs of the rest of the transport.
+struct PathTraits {
+  bool is_striped = false;         // A stripe has a member on each plane, rather than one packet.
+  bool retires_planes = false;     // PathHealth takes the losses of ports.
+  bool weighs_delays = false;      // A late packet counts against its route too.
+  bool retires_links = false;      // So do those of fabric links, which a label names.
+  bool has_member_labels = false;  // Each member of a data stripe has its own label.
+};
+
 // The protocol's constants, derived from the network's rate, delay and buffer. Immutable, and
 // shared by all endpoints on that network. Windows count packets.
 struct Profile {
@@ -31,9 +40,18 @@ struct Profile {
 
   [[nodiscard]] NicLocation get_location(NicId nic) const;
 
+  // On a fabric only queues of known size delay a packet, and a control packet can overtake queued
+  // data. On a host network the peer may not be running.
+  [[nodiscard]] bool is_fabric() const { return topology != nullptr; }
+  [[nodiscard]] bool balances_planes() const { return paths.weighs_delays && port_count > 1; }
+  [[nodiscard]] bool balances_uplinks() const { return paces_uplinks && paths.retires_planes; }
+  [[nodiscard]] bool reports_arrival_offsets() const {
+    return paths.has_member_labels || balances_uplinks();
+  }
+
   // The round trip without queueing, or 0 if it is unknown.
   [[nodiscard]] Picoseconds get_base_round_trip(bool is_same_leaf) const {
-    if (!has_bounded_delay) {
+    if (!is_fabric()) {
       return Picoseconds{0};
     }
     return is_same_leaf ? local_round_trip : round_trip;
@@ -56,21 +74,11 @@ struct Profile {
   std::uint32_t stripe_size = 1;         // Members of a full stripe.
   std::uint32_t turn_stripe_count = 1;   // A connection sends this many before the next is due.
   bool has_trimming = false;
-  // Only queues of known size delay a packet. On a host network the peer may not be running.
-  bool has_bounded_delay = false;
-  bool has_control_priority = false;  // A control packet can overtake queued data.
   // Control packets at line rate overflow a port's buffer while it sends one data packet.
   bool has_scarce_control_buffer = false;
-  bool retires_planes = false;
-  bool retires_links = false;
-  bool recycles_labels = false;
-  bool balances_labels = false;  // Each member of a data stripe has its own entropy label.
-  bool balances_planes = false;
-  bool weighs_delays = false;  // A late packet counts against its route.
-  bool grants_rates = false;   // Receivers pace their senders.
-  bool paces_uplinks = false;  // The leaves are oversubscribed.
-  bool balances_uplinks = false;
-  bool reports_arrival_offsets = false;  // For either `balances_labels` or `balances_uplinks`.
+  PathTraits paths;            // Of the PathPolicy.
+  bool grants_rates = false;   // The CongestionController has receivers pace their senders.
+  bool paces_uplinks = false;  // It does, and the leaves are oversubscribed.
 
   Picoseconds packet_time{};       // Serialization of a full data packet.
   Picoseconds header_time{};       // Serialization of a control packet.

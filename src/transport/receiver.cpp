@@ -110,7 +110,7 @@ namespace {
 // A host answers on a second plane too, since the request's plane may work in only one direction.
 std::optional<std::uint32_t> draw_second_reply_plane(NicContext& nic, std::uint32_t request_plane) {
   const PlaneMask planes = nic.location.plane_mask & ~(PlaneMask{1} << request_plane);
-  if (nic.profile->has_control_priority || planes == 0) {
+  if (nic.profile->is_fabric() || planes == 0) {
     return std::nullopt;
   }
   return nic.draw_plane(planes);
@@ -185,7 +185,7 @@ void Receiver::handle_probe(NicContext& nic, const PathHealth& health, const Pac
   };
   send_reply(nic.ports.take_in_rotation(health.get_return_planes(nic, arrival_plane), 1), 0);
   const bool needs_copies = (header.flags & HeaderFlags::kRequestsCopies) != 0;
-  if (needs_copies && !nic.profile->has_control_priority) {
+  if (needs_copies && !nic.profile->is_fabric()) {
     if (const std::optional<std::uint32_t> plane = draw_second_reply_plane(nic, member.plane)) {
       send_reply(PlaneMask{1} << *plane, 0);
     }
@@ -201,7 +201,7 @@ void Receiver::handle_probe(NicContext& nic, const PathHealth& health, const Pac
     }
   }
   if (const std::uint32_t plane = header.probe.reply_plane_code - 1U;
-      nic.profile->has_control_priority && plane < nic.profile->plane_count) {
+      nic.profile->is_fabric() && plane < nic.profile->plane_count) {
     send_reply(PlaneMask{1} << plane, header.probe.reply_plane_code);
   }
 }
@@ -468,7 +468,7 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
       return;
     }
     announced_planes_ = health.get_advertised_planes(nic);
-    if (!profile.has_control_priority || !senders_.has_many_senders(profile)) {
+    if (!profile.is_fabric() || !senders_.has_many_senders(profile)) {
       return;
     }
     next_announcement_time_ = now + profile.probe_interval;
@@ -513,7 +513,7 @@ SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const 
                                                          PendingAck& ack, Picoseconds now) {
   record_congestion(nic, health, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
                     count_bits(ack.marked & ~ack.trimmed), now);
-  if (nic.profile->balances_planes) {
+  if (nic.profile->balances_planes()) {
     // The short stripes of many paced senders meet queues that differ by chance.
     const bool compares_marks = 2 * count_bits(ack.stripe_planes) > nic.profile->stripe_size ||
                                 !senders_.has_many_senders(*nic.profile);
@@ -523,7 +523,7 @@ SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const 
          .marked = compares_marks ? get_member_planes(ack.stripe_planes, ack.marked) : 0,
          .trimmed = get_member_planes(ack.stripe_planes, ack.trimmed)});
   }
-  if (nic.profile->balances_planes && ack.status == static_cast<std::uint8_t>(WriteStatus::kOk)) {
+  if (nic.profile->balances_planes() && ack.status == static_cast<std::uint8_t>(WriteStatus::kOk)) {
     ack.avoid_late_planes(*nic.profile, now);
   }
   send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);

@@ -32,7 +32,7 @@ struct alignas(16) SendConnection {
   bool is_uplink_paced : 1 = false;   // Behind oversubscribed uplinks. Constant.
   bool is_starting : 1 = false;       // In the first burst after an idle period, with no ACK yet.
   bool awaits_first_ack : 1 = false;  // Of an untrimmed stripe, since an idle period.
-  bool is_in_repair_queue : 1 = false;
+  bool is_in_retransmission_queue : 1 = false;
   // A write without an all-to-all hint was posted since it last had no unsent packets.
   bool has_unhinted_write : 1 = false;
 
@@ -70,7 +70,7 @@ struct alignas(16) SendConnection {
   // Returns whether the next query or probe is sent in the control class. That has strict priority,
   // so the requests of many senders without progress could keep all data out of a slow link.
   [[nodiscard]] bool admit_priority_request(const Profile& profile, Picoseconds now) {
-    if (!profile.has_control_priority || liveness.has_recent_progress(profile, now)) {
+    if (liveness.has_recent_progress(profile, now)) {
       return true;
     }
     if (liveness.priority_request_count == ConnectionLiveness::kMaxPriorityRequestCount) {

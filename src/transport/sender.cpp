@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "transport/scheduling/latin_square.hpp"
-
 namespace spray::transport {
 namespace {
 
@@ -20,13 +18,13 @@ void report_completion(NicContext& nic, const SendConnection& connection, const 
 
 }  // namespace
 
-void Sender::reserve_connections(const Profile& profile, std::uint32_t count) {
+void Sender::reserve_connections(std::uint32_t count) {
   connections_.reserve(count);
   connection_indices_.reserve(connections_, count);
   // A few peers have a second write, which must not double the pool.
   writes_.reserve(count + count / 64 + 1);
   scheduler_.reserve_connections(count);
-  congestion_.reserve_connections(profile, count);
+  congestion_.visit([&](auto& controller) { return controller.reserve_connections(count); });
 }
 
 std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, Picoseconds now) {
@@ -36,7 +34,8 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
   if (connection.writes.is_empty()) {
     connection.liveness.restart_timeouts(now);
     connection.awaits_first_ack = true;
-    congestion_.resume_connection(profile, index, now);
+    congestion_.visit(
+        [&](auto& controller) { return controller.resume_connection(profile, index, now); });
   }
   connection.has_unhinted_write =
       request.all_to_all.group_size == 0 ||
@@ -45,16 +44,14 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
   if (!connection.writes.has_unsent_packets()) {
     connection.is_starting = connection.writes.is_empty();
   }
-  if (count_sending_connections() == 0) {
+  const bool is_nic_idle = count_sending_connections() == 0;
+  if (is_nic_idle) {
     nic.ports.reset_control_time();
-    has_latin_square_ = false;
   }
   const std::uint32_t write_index =
       connection.writes.push(writes_, request, profile.count_packets(request.size));
-  if (profile.retires_links) {
-    writes_[write_index].spines = compute_latin_square(profile, request);
-    has_latin_square_ = has_latin_square_ || writes_[write_index].spines.stride != 0;
-  }
+  writes_[write_index].spines =
+      paths_.visit([&](auto& policy) { return policy.plan_write(profile, request, is_nic_idle); });
   update_backlog(index, [&] {
     scheduler_.add_write(
         profile, nic.id, index, request, connection.writes.get_priority(),
@@ -81,11 +78,8 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   connection.next_plane = static_cast<std::uint8_t>(nic.draw_below(profile.plane_count));
   connection.is_uplink_paced = profile.paces_uplinks && connection.paths.leaf != nic.location.leaf;
   scheduler_.add_connection();
-  congestion_.add_connection(profile);
-  path_selector_.add_connection(profile);
-  if (profile.balances_labels) {
-    label_balancer_.add_connection(nic);
-  }
+  congestion_.visit([&](auto& controller) { return controller.add_connection(profile); });
+  paths_.visit([&](auto& policy) { return policy.add_connection(nic); });
   unused_incarnation_ = std::max(unused_incarnation_, first_incarnation_ + 1);
   ++nic.counters.opened_connections;
   return connection_indices_.insert_last(connections_);
@@ -139,7 +133,7 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
 
 void Sender::limit_flow(NicId peer, const FlowLimit& limit) {
   const std::uint32_t index = *connection_indices_.find(connections_, peer);
-  congestion_.get_host_window(index).set_flow_limit(limit);
+  congestion_.get<HostController>().get_state(index).set_flow_limit(limit);
   schedule_connection(index);
 }
 
@@ -160,16 +154,15 @@ Picoseconds Sender::get_stall_time(NicId peer, Picoseconds now) const {
 
 double Sender::get_window(const Profile& profile, NicId peer) const {
   const std::uint32_t* index = connection_indices_.find(connections_, peer);
-  return index == nullptr ? 0 : congestion_.get_window_size(profile, *index);
+  return index == nullptr ? 0 : get_window_size(profile, *index);
 }
 
 std::size_t Sender::get_memory_size() const {
   return connections_.get_memory_size() + writes_.get_memory_size() + scheduler_.get_memory_size() +
-         repair_queue_.get_memory_size() + local_queue_.get_memory_size() +
-         recovery_.get_stripes().get_memory_size() + prober_.get_memory_size() +
-         path_selector_.get_memory_size() + label_balancer_.get_memory_size() +
-         uplink_balancer_.get_memory_size() + congestion_.get_memory_size() +
-         connection_indices_.get_memory_size();
+         retransmission_queue_.get_memory_size() + local_queue_.get_memory_size() +
+         recovery_.get_stripes().get_memory_size() + detector_.get_memory_size() +
+         paths_.get_memory_size() + uplink_balancer_.get_memory_size() +
+         congestion_.get_memory_size() + connection_indices_.get_memory_size();
 }
 
 }  // namespace spray::transport

@@ -5,12 +5,9 @@
 #include "transport/congestion/congestion_controller.hpp"
 #include "transport/congestion/uplink_balancer.hpp"
 #include "transport/overlap_index.hpp"
-#include "transport/path/label_balancer.hpp"
-#include "transport/path_selector.hpp"
+#include "transport/path/path_policy.hpp"
 #include "transport/prefetch_level.hpp"
-#include "transport/recovery/data_pause.hpp"
-#include "transport/recovery/loss_recovery.hpp"
-#include "transport/recovery/silence_prober.hpp"
+#include "transport/recovery/loss_detector.hpp"
 #include "transport/scheduling/scheduler.hpp"
 #include "transport/send_connection.hpp"
 
@@ -22,13 +19,17 @@ namespace spray::transport {
 class Sender {
  public:
   Sender(const Profile& profile, std::uint32_t first_incarnation)
-      : recovery_(profile),
+      : congestion_(profile),
+        recovery_(profile),
+        detector_(profile),
+        paths_(profile),
         first_incarnation_(first_incarnation),
         unused_incarnation_(first_incarnation) {}
 
   void limit_flow(NicId peer, const FlowLimit& limit);
   [[nodiscard]] HostWindow& get_host_window(NicId peer) {
-    return congestion_.get_host_window(*connection_indices_.find(connections_, peer));
+    return congestion_.get<HostController>().get_state(
+        *connection_indices_.find(connections_, peer));
   }
   void record_keepalive(NicId peer, Picoseconds now);
   [[nodiscard]] Picoseconds get_stall_time(NicId peer, Picoseconds now) const;
@@ -38,13 +39,13 @@ class Sender {
     SPRAY_CHECK(stripe_id != kNoIndex);
     recovery_.set_shared_plane(stripe_id, plane);
   }
-  void reserve_connections(const Profile& profile, std::uint32_t count);
+  void reserve_connections(std::uint32_t count);
   std::uint32_t post_write(NicContext& nic, const WriteRequest& request, Picoseconds now);
 
   [[nodiscard]] bool poll_data(NicContext& nic, const PathHealth& health, Picoseconds now,
                                Stripe& stripe);
   [[nodiscard]] const MemberLabels& get_member_labels() const {
-    return label_balancer_.get_member_labels();
+    return paths_.get<EntropyPolicy>().get_member_labels();
   }
   // Something that may have blocked transmission has changed.
   void wake_transmission() { next_send_time_ = std::min(next_send_time_, port_ready_time_); }
@@ -53,21 +54,16 @@ class Sender {
   [[nodiscard]] Picoseconds get_next_send_time() const { return next_send_time_; }
 
   void handle_ack(NicContext& nic, PathHealth& health, const PacketHeader& header, Picoseconds now);
-  // Takes a probe from a peer on a fabric, which arrived on `plane`.
-  [[gnu::noinline]] void handle_peer_probe(NicContext& nic, const PacketHeader& header,
-                                           std::uint32_t plane, Picoseconds now);
+  // Takes a probe from a peer, which arrived on `plane`.
+  [[gnu::noinline]] void handle_peer_probe(NicContext& nic, PathHealth& health,
+                                           const PacketHeader& header, std::uint32_t plane,
+                                           Picoseconds now);
   [[gnu::noinline]] void handle_probe_reply(NicContext& nic, PathHealth& health,
                                             const PacketHeader& header, std::uint32_t plane,
                                             Picoseconds now);
-  // Takes evidence that data may be locking control packets out of a port.
-  void request_data_pause(const Profile& profile, Picoseconds now) {
-    data_pause_.request_pause(profile, recovery_.get_rtt_estimator().get_loss_timeout(profile),
-                              now);
-  }
-  [[gnu::noinline]] void handle_poll(NicContext& nic, const PacketHeader& header, Picoseconds now);
   [[gnu::noinline]] void run_timers(NicContext& nic, PathHealth& health, Picoseconds now);
   [[nodiscard]] Picoseconds get_next_timer_time() const {
-    return std::min(recovery_.get_stripes().get_next_deadline(), prober_.get_next_deadline());
+    return std::min(recovery_.get_stripes().get_next_deadline(), next_probe_time_);
   }
 
   [[nodiscard]] bool has_leaf_demand() const { return uplink_pacer_.has_demand(); }
@@ -87,11 +83,10 @@ class Sender {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_send_time_, port_ready_time_, lacking_share_, has_latin_square_, detour_planes_,
-            detour_connection_index_, congestion_, connections_, writes_, scheduler_, repair_queue_,
-            local_queue_, recovery_, prober_, data_pause_, path_selector_, label_balancer_,
-            uplink_balancer_, uplink_pacer_, connection_indices_, overlaps_, first_incarnation_,
-            unused_incarnation_);
+    archive(next_send_time_, next_probe_time_, port_ready_time_, lacking_share_, detour_planes_,
+            detour_connection_index_, congestion_, connections_, writes_, scheduler_,
+            retransmission_queue_, local_queue_, recovery_, detector_, paths_, uplink_balancer_,
+            uplink_pacer_, connection_indices_, overlaps_, first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -145,6 +140,32 @@ class Sender {
         (scheduler_.get_advertised_size(profile, connection_index).bits & ~1U) |
         (write.next != kNoIndex ? 1U : 0U))};
   }
+  // The subset of the NIC's `usable_planes` on which data may go to the peer. Never empty.
+  [[nodiscard]] PlaneMask get_peer_planes(const NicContext& nic, const PeerPaths& paths,
+                                          PlaneMask usable_planes) const {
+    if (const PlaneMask plane_bit = PlaneMask{1} << paths.verified_plane;
+        paths.has_verified_route && (usable_planes & plane_bit) != 0) {
+      return plane_bit;
+    }
+    return paths_.visit(
+        [&](const auto& policy) { return policy.get_peer_planes(nic, paths, usable_planes); });
+  }
+  [[nodiscard]] SendLimit get_limit(const Profile& profile, std::uint32_t connection_index,
+                                    std::uint32_t in_flight_count, Picoseconds now) const {
+    return congestion_.visit([&](const auto& controller) {
+      return controller.get_limit(profile, connection_index, in_flight_count, now);
+    });
+  }
+  [[nodiscard]] float get_window_size(const Profile& profile,
+                                      std::uint32_t connection_index) const {
+    return congestion_.visit([&](const auto& controller) {
+      return controller.get_window_size(profile, connection_index);
+    });
+  }
+  [[nodiscard]] std::uint32_t count_window_packets(const NicContext& nic, const PathHealth& health,
+                                                   const SendConnection& connection) const;
+  [[nodiscard]] Picoseconds begin_port_wait(const NicContext& nic, SendConnection& connection,
+                                            PlaneMask usable_planes, Picoseconds now) const;
   [[nodiscard]] bool must_hold_new_data(const Profile& profile, std::uint32_t connection_index);
   [[nodiscard]] bool awaits_first_grant(const Profile& profile,
                                         std::uint32_t connection_index) const;
@@ -153,8 +174,8 @@ class Sender {
                                          const SendOpportunity& opportunity) const;
   void schedule_connection(std::uint32_t connection_index);
 
-  [[gnu::noinline]] bool poll_repairs(NicContext& nic, const PathHealth& health,
-                                      SendOpportunity& opportunity, Stripe& stripe);
+  [[gnu::noinline]] bool poll_retransmissions(NicContext& nic, const PathHealth& health,
+                                              SendOpportunity& opportunity, Stripe& stripe);
   [[gnu::noinline]] bool poll_detour(NicContext& nic, const PathHealth& health, Picoseconds now,
                                      Stripe& stripe);
   bool poll_scheduler(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
@@ -167,18 +188,18 @@ class Sender {
   static void idle_unreaching_ports(NicContext& nic, PlaneMask peer_planes,
                                     const SendOpportunity& opportunity);
   Route select_stripe_route(NicContext& nic, const PathHealth& health,
-                            std::uint32_t connection_index, const SentStripe* repair,
+                            std::uint32_t connection_index, const SentStripe* lost_stripe,
                             bool uses_turn, PortPacer::ReadyPorts ready,
                             const SendOpportunity& opportunity);
   Route select_route(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
-                     const SentStripe* repair, bool uses_turn, PortPacer::ReadyPorts ready,
+                     const SentStripe* lost_stripe, bool uses_turn, PortPacer::ReadyPorts ready,
                      Picoseconds now);
 
   void prepare_routes(const NicContext& nic, const PathHealth& health,
-                      std::uint32_t connection_index, const SentStripe* repair);
+                      std::uint32_t connection_index, const SentStripe* lost_stripe);
   [[nodiscard]] bool is_last_stripe(const Profile& profile, std::uint32_t connection_index) const;
   [[nodiscard]] Picoseconds estimate_slack(const Profile& profile, std::uint32_t connection_index,
-                                           const SentStripe* repair) const;
+                                           const SentStripe* lost_stripe) const;
   void take_new_packets(NicContext& nic, SentStripe& sent);
   void record_transmission(const NicContext& nic, std::uint32_t connection_index,
                            PacketHeader& header, const Route& route, bool is_new,
@@ -192,9 +213,6 @@ class Sender {
   void handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                          const PacketHeader& header, Picoseconds earlier_progress_time,
                          Picoseconds now);
-  [[gnu::noinline]] void update_labels(NicContext& nic, std::uint32_t stripe_id,
-                                       const PacketHeader& header, MemberOutcomes outcomes,
-                                       const CongestionFeedback& feedback);
   void handle_congestion(NicContext& nic, std::uint32_t connection_index,
                          const CongestionFeedback& feedback, Picoseconds now);
   [[gnu::noinline]] void handle_announcement(NicContext& nic, std::uint32_t connection_index,
@@ -218,7 +236,7 @@ class Sender {
                                                     PlaneMask peer_planes) const;
   [[gnu::noinline]] Route select_paced_route(NicContext& nic, const PathHealth& health,
                                              std::uint32_t connection_index,
-                                             const SentStripe* repair, bool uses_turn,
+                                             const SentStripe* lost_stripe, bool uses_turn,
                                              PortPacer::ReadyPorts ready, Picoseconds now);
   [[gnu::noinline]] float charge_uplinks(const NicContext& nic, const SendConnection& connection,
                                          const Route& route, PlaneMask sent_planes, float wire_size,
@@ -227,24 +245,21 @@ class Sender {
                                          const SentStripe& stripe, const PacketHeader& header,
                                          MemberOutcomes outcomes, float queueing_delay);
 
+  // prefetch.cpp
+  void prefetch_policies(std::uint32_t connection_index) const;
+
   // sender_timers.cpp
   void handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
                              Picoseconds now);
-  [[nodiscard]] bool is_reply_overtaken(const Profile& profile, const SendConnection& connection,
-                                        const ProbeFields& probe, Picoseconds now) const;
-  bool admit_early_query(const Profile& profile, const SentStripe& stripe,
-                         const LossRecovery::Load& load, Picoseconds now);
-  void send_query(NicContext& nic, const PathHealth& health, std::uint32_t stripe_id,
-                  const LossRecovery::TimeoutResult& timeout, Picoseconds now);
-  void send_probe(NicContext& nic, std::uint32_t connection_index, bool is_staggered,
-                  Picoseconds now);
-  void probe_silent_peer(NicContext& nic, std::uint32_t connection_index, Picoseconds now);
-  bool pause_on_lockout(const Profile& profile, const SendConnection& connection, Picoseconds now);
+  void send_query(const LossRecovery::Context& context, std::uint32_t stripe_id,
+                  const TimeoutResult& timeout);
+  void probe_silent_peer(const LossRecovery::Context& context);
 
   Picoseconds next_send_time_ = kNever;
-  Picoseconds port_ready_time_{0};  // No usable port takes data earlier.
+  Picoseconds next_probe_time_ = kNever;  // Of the LossDetector.
+  Picoseconds port_ready_time_{0};        // No usable port takes data earlier.
   float lacking_share_ = 0;  // Of the recent stripes, those whose peer lacked a usable plane.
-  bool has_latin_square_ = false;
+
   PlaneMask detour_planes_ = 0;  // Whose routes were retired for the previous stripe.
   std::uint32_t detour_connection_index_ = 0;
 
@@ -253,13 +268,11 @@ class Sender {
   FlatArray<SendConnection> connections_;
   WritePool writes_;
   Scheduler scheduler_;
-  RingQueue<std::uint32_t> repair_queue_;  // Connections with lost packets go first.
-  RingQueue<std::uint32_t> local_queue_;   // Those that may send while the uplink pacer waits.
+  RingQueue<std::uint32_t> retransmission_queue_;  // Connections with lost packets go first.
+  RingQueue<std::uint32_t> local_queue_;  // Those that may send while the uplink pacer waits.
   LossRecovery recovery_;
-  SilenceProber prober_;
-  DataPause data_pause_;
-  PathSelector path_selector_;
-  LabelBalancer label_balancer_;
+  LossDetector detector_;
+  PathPolicy paths_;
   UplinkPacer uplink_pacer_;
   UplinkBalancer uplink_balancer_;
   KeyIndex<SendConnection> connection_indices_;

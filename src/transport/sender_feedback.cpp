@@ -76,11 +76,12 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
     } else if (connection.awaits_first_ack && !was_idle) {
       apply_late_grant(nic, index, ack, now);
     }
-    congestion_.record_late_arrivals(index, count_bits(ack.arrived));
-    // The packets that a slow link still holds after a step have delayed nothing.
-    if (!was_idle || !nic.profile->has_bounded_delay) {
-      recovery_.record_late_ack(*nic.profile, header, stall_time > nic.profile->loss_deadline, now);
-    }
+    congestion_.visit([&](auto& controller) {
+      return controller.record_late_arrivals(index, count_bits(ack.arrived));
+    });
+    detector_.visit([&](auto& detector) {
+      return detector.handle_late_ack(recovery_, *nic.profile, header, was_idle, stall_time, now);
+    });
     // On a route slower than the loss deadline, every rejection outlives its stripe's record.
     const auto status = static_cast<WriteStatus>(ack.status);
     const std::uint32_t write_index =
@@ -102,17 +103,16 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
   const AckFields& ack = header.ack;
   const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   SendConnection& connection = connections_[stripe.connection_index];
-  const LossRecovery::Context context = {nic, health, connection, now};
+  const LossRecovery::Context context = {nic, health, connection, stripe.connection_index, now};
   // A lost member stays recorded while its retransmission waits for the grant. If it arrives far
   // behind later data, its round trip is that of one slow route, and must not stretch all timers.
   // A connection with a stripe or more in a round trip has enough samples to correct them, and
   // needs this one if all its routes have a long queue.
   const bool is_overtaken =
-      stripe.lost != 0 && profile.has_bounded_delay && earlier_progress_time > stripe.send_time &&
-      now - stripe.send_time > ConnectionLiveness::kStallDeadlineCount *
-                                   recovery_.get_rtt_estimator().get_loss_timeout(profile) &&
-      congestion_.get_window_size(profile, stripe.connection_index) <
-          static_cast<float>(profile.stripe_size);
+      stripe.lost != 0 && profile.is_fabric() && earlier_progress_time > stripe.send_time &&
+      now - stripe.send_time >
+          ConnectionLiveness::kStallDeadlineCount * recovery_.get_rtt().get_loss_timeout(profile) &&
+      get_window_size(profile, stripe.connection_index) < static_cast<float>(profile.stripe_size);
   const LossRecovery::AckResult result = recovery_.measure_ack(
       context, stripe_id, is_overtaken ? omit_lost_arrivals(ack, stripe) : ack, !is_draining());
   const auto [arrived, trimmed, corrupt] = result.outcomes;
@@ -135,15 +135,18 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
     balance_uplinks(nic, health, stripe, header, {arrived, trimmed, corrupt},
                     feedback.queueing_delay);
   }
-  path_selector_.get_detour_limiter().record_marks(stripe.label, stripe.planes,
-                                                   ack.marked | trimmed);
-  if (profile.balances_labels || profile.recycles_labels) {
-    update_labels(nic, stripe_id, header, {arrived, trimmed, corrupt}, feedback);
-  }
+  paths_.visit([&](auto& policy) {
+    return policy.record_report(nic, {stripe_id, stripe, header, result.outcomes, feedback});
+  });
   const std::uint32_t write_index = stripe.write_index;
   const auto status = static_cast<WriteStatus>(ack.status);
-  if (recovery_.apply_ack(context, ack, result, is_draining()) != 0 && status != WriteStatus::kOk) {
+  if (recovery_.apply_ack(context, ack, result) != 0 && status != WriteStatus::kOk) {
     connection.writes.reject_write(writes_, write_index, status);
+  }
+  if (stripe.outstanding != 0) {
+    detector_.visit([&](auto& detector) {
+      return detector.handle_partial_ack(recovery_, context, ack, result, is_draining());
+    });
   }
 }
 
@@ -152,7 +155,7 @@ void Sender::handle_announcement(NicContext& nic, std::uint32_t connection_index
                                  const AckFields& ack, Picoseconds now) {
   const Profile& profile = *nic.profile;
   if (profile.grants_rates && profile.bandwidth_delay_product / ack.share_divisor.decode() >
-                                  congestion_.get_window_size(profile, connection_index)) {
+                                  get_window_size(profile, connection_index)) {
     update_send_limit(
         nic, connection_index,
         {.send_time = now, .sender_count = ack.sender_count, .grant_divisor = ack.share_divisor},
@@ -166,7 +169,7 @@ void Sender::apply_late_grant(NicContext& nic, std::uint32_t connection_index, c
                               Picoseconds now) {
   const Profile& profile = *nic.profile;
   if (profile.grants_rates && profile.bandwidth_delay_product / ack.share_divisor.decode() <
-                                  congestion_.get_window_size(profile, connection_index)) {
+                                  get_window_size(profile, connection_index)) {
     update_send_limit(nic, connection_index,
                       {.send_time = now,
                        .in_flight_count = connections_[connection_index].flight.packet_count,
@@ -174,26 +177,6 @@ void Sender::apply_late_grant(NicContext& nic, std::uint32_t connection_index, c
                        .sender_count = ack.sender_count,
                        .grant_divisor = ack.share_divisor},
                       now);
-  }
-}
-
-void Sender::update_labels(NicContext& nic, std::uint32_t stripe_id, const PacketHeader& header,
-                           MemberOutcomes outcomes, const CongestionFeedback& feedback) {
-  const Profile& profile = *nic.profile;
-  const AckFields& ack = header.ack;
-  const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
-  if (profile.balances_labels) {
-    label_balancer_.record_report(
-        nic, stripe_id, stripe,
-        {.arrived = outcomes.arrived,
-         .trimmed = feedback.is_dropped_at_last_hop ? MemberMask{0} : outcomes.trimmed,
-         .delays = extract_member_delays(profile, header, feedback.queueing_delay)});
-    label_balancer_.replace_labels(nic, stripe_id, stripe, outcomes.corrupt);
-  } else if (outcomes.corrupt != 0) {
-    path_selector_.record_loss(profile, stripe.connection_index, stripe.send_time);
-  } else if (outcomes.arrived != 0 && (stripe.outstanding & ~ack.placed) == 0 &&
-             !stripe.has_lost_member && !feedback.is_marked) {
-    path_selector_.record_delivery(stripe.connection_index, {stripe.planes, stripe.label});
   }
 }
 
@@ -207,10 +190,12 @@ void Sender::handle_congestion(NicContext& nic, std::uint32_t connection_index,
 
 void Sender::update_send_limit(NicContext& nic, std::uint32_t connection_index,
                                const CongestionFeedback& feedback, Picoseconds now) {
-  if (congestion_.handle_feedback(nic, connection_index, feedback, now) &&
+  if (congestion_.visit([&](auto& controller) {
+        return controller.handle_feedback(nic, connection_index, feedback, now);
+      }) &&
       scheduler_.get_state(connection_index) == Scheduler::State::kWaiting) {
     scheduler_.shorten_wait(connection_index,
-                            congestion_.get_limit(*nic.profile, connection_index, 0, now).time);
+                            get_limit(*nic.profile, connection_index, 0, now).time);
   }
 }
 

@@ -9,35 +9,19 @@ float compute_wire_size(const PacketHeader& header, std::uint32_t mtu) {
                             get_payload_size(header, packet_count - 1, mtu));
 }
 
-// The consecutive packets that `connection` can send next. `repair` is null for new data.
+// The consecutive packets that `connection` can send next. `lost_stripe` is null for new data.
 std::uint32_t count_next_packets(const Profile& profile, const SendConnection& connection,
-                                 const WritePool& writes, const SentStripe* repair) {
-  if (repair == nullptr) {
+                                 const WritePool& writes, const SentStripe* lost_stripe) {
+  if (lost_stripe == nullptr) {
     return connection.writes.count_sendable_packets(writes, profile.sequence_range);
   }
   return static_cast<std::uint32_t>(
-      std::countr_one(std::uint32_t{repair->lost} >> find_lowest_bit(repair->lost)));
+      std::countr_one(std::uint32_t{lost_stripe->lost} >> find_lowest_bit(lost_stripe->lost)));
 }
 
-// Profile::max_window allows for the nominal round trip. The packets that a longer measured one
-// holds do not count against it.
-std::uint32_t count_window_packets(const NicContext& nic, const PathHealth& health,
-                                   const SendConnection& connection) {
-  const Profile& profile = *nic.profile;
-  const std::uint32_t count = connection.count_window_packets();
-  if (static_cast<float>(count) < profile.max_window ||
-      profile.config.congestion_control != CongestionControl::kAdaptive) [[likely]] {
-    return count;
-  }
-  const float excess_rtt =
-      health.get_min_rtt(nic, connection.paths) - convert_to_float(profile.round_trip);
-  return count - static_cast<std::uint32_t>(
-                     std::clamp(excess_rtt * profile.packet_rate, 0.0F, static_cast<float>(count)));
-}
-
-// Whether `repair` is a retransmission that congestion does not explain.
-bool follows_fault(const SentStripe* repair) {
-  return repair != nullptr && !repair->has_congestion;
+// Whether `lost_stripe` is a retransmission that congestion does not explain.
+bool follows_fault(const SentStripe* lost_stripe) {
+  return lost_stripe != nullptr && !lost_stripe->has_congestion;
 }
 
 // At most `max_count` of `planes`.
@@ -47,14 +31,34 @@ PlaneMask take_planes(SendConnection& connection, PlaneMask planes, std::uint32_
              : PortPacer::take_in_rotation(planes, max_count, connection.next_plane);
 }
 
-// No ready port reaches the peer of `connection`. Returns the time until its next attempt.
-Picoseconds begin_port_wait(const NicContext& nic, SendConnection& connection,
-                            PlaneMask usable_planes, Picoseconds now) {
+}  // namespace
+
+// Profile::max_window allows for the nominal round trip. The packets that a longer measured one
+// holds do not count against it.
+std::uint32_t Sender::count_window_packets(const NicContext& nic, const PathHealth& health,
+                                           const SendConnection& connection) const {
   const Profile& profile = *nic.profile;
-  const PlaneMask planes = PathSelector::get_peer_planes(nic, connection.paths, usable_planes);
+  const std::uint32_t count = connection.count_window_packets();
+  if (static_cast<float>(count) < profile.max_window ||
+      !congestion_.visit([]<typename Controller>(const Controller&) {
+        return Controller::kAllowsForLongRtt;
+      })) [[likely]] {
+    return count;
+  }
+  const float excess_rtt =
+      health.get_min_rtt(nic, connection.paths) - convert_to_float(profile.round_trip);
+  return count - static_cast<std::uint32_t>(
+                     std::clamp(excess_rtt * profile.packet_rate, 0.0F, static_cast<float>(count)));
+}
+
+// No ready port reaches the peer of `connection`. Returns the time until its next attempt.
+Picoseconds Sender::begin_port_wait(const NicContext& nic, SendConnection& connection,
+                                    PlaneMask usable_planes, Picoseconds now) const {
+  const Profile& profile = *nic.profile;
+  const PlaneMask planes = get_peer_planes(nic, connection.paths, usable_planes);
   const Picoseconds wait =
       nic.ports.find_earliest_idle_time(planes) - profile.send_ahead_time - now;
-  if (!profile.balances_planes || wait <= profile.probe_interval) [[likely]] {
+  if (!profile.balances_planes() || wait <= profile.probe_interval) [[likely]] {
     return std::max(wait, Picoseconds{1});
   }
   // The backlog of a degraded port can outlast the reason to avoid the other planes. Without
@@ -66,19 +70,18 @@ Picoseconds begin_port_wait(const NicContext& nic, SendConnection& connection,
                                    profile.hold_down_time));
 }
 
-}  // namespace
-
 bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds now, Stripe& stripe) {
   const Profile& profile = *nic.profile;
-  if (profile.has_scarce_control_buffer && data_pause_.is_active(now)) [[unlikely]] {
-    next_send_time_ = data_pause_.get_end_time();
+  if (const auto end_time = detector_.visit(
+          [&](const auto& detector) { return detector.find_pause_end(now); })) [[unlikely]] {
+    next_send_time_ = *end_time;
     return false;
   }
   if (detour_planes_ != 0 && poll_detour(nic, health, now, stripe)) [[unlikely]] {
     return true;
   }
   scheduler_.advance_time(now);
-  if (scheduler_.has_queued_connection() || !repair_queue_.is_empty()) {
+  if (scheduler_.has_queued_connection() || !retransmission_queue_.is_empty()) {
     const PlaneMask usable_planes = health.get_transmit_planes(nic);
     const auto update_ready_time = [&] {
       port_ready_time_ = nic.ports.find_earliest_idle_time(usable_planes) - profile.send_ahead_time;
@@ -92,7 +95,8 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     const Picoseconds max_backlog = profile.send_ahead_time + profile.packet_time * 7 / 8;
     SendOpportunity opportunity = {now, usable_planes,
                                    nic.ports.find_ready_ports(usable_planes, now, max_backlog)};
-    if ((!repair_queue_.is_empty() && poll_repairs(nic, health, opportunity, stripe)) ||
+    if ((!retransmission_queue_.is_empty() &&
+         poll_retransmissions(nic, health, opportunity, stripe)) ||
         poll_scheduler(nic, health, opportunity, stripe) ||
         (!local_queue_.is_empty() && poll_local_peers(nic, health, opportunity, stripe))) {
       if (detour_planes_ == 0) {
@@ -108,7 +112,8 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
   }
   next_send_time_ = scheduler_.get_next_wake_time();
   if (const Picoseconds fair_time = uplink_pacer_.get_next_send_time();
-      fair_time > now && (scheduler_.has_queued_connection() || !repair_queue_.is_empty())) {
+      fair_time > now &&
+      (scheduler_.has_queued_connection() || !retransmission_queue_.is_empty())) {
     next_send_time_ = std::min(
         {next_send_time_, fair_time, local_queue_.is_empty() ? kNever : now + profile.packet_time});
   }
@@ -117,13 +122,13 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
 
 void Sender::schedule_connection(std::uint32_t connection_index) {
   SendConnection& connection = connections_[connection_index];
-  const bool has_repairs = connection.flight.has_lost_packets();
+  const bool has_losses = connection.flight.has_lost_packets();
   // Behind oversubscribed uplinks a retransmission waits for its turn, or its queue would stand.
   const bool awaits_turn = connection.is_uplink_paced &&
                            scheduler_.get_state(connection_index) != Scheduler::State::kIdle;
-  if (has_repairs && !connection.is_in_repair_queue && !awaits_turn) {
-    connection.is_in_repair_queue = true;
-    repair_queue_.append() = connection_index;
+  if (has_losses && !connection.is_in_retransmission_queue && !awaits_turn) {
+    connection.is_in_retransmission_queue = true;
+    retransmission_queue_.append() = connection_index;
   }
   if (scheduler_.get_state(connection_index) == Scheduler::State::kIdle &&
       connection.writes.has_unsent_packets()) {
@@ -132,10 +137,10 @@ void Sender::schedule_connection(std::uint32_t connection_index) {
   wake_transmission();
 }
 
-bool Sender::poll_repairs(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
-                          Stripe& stripe) {
-  while (!repair_queue_.is_empty()) {
-    const std::uint32_t index = repair_queue_[0];
+bool Sender::poll_retransmissions(NicContext& nic, const PathHealth& health,
+                                  SendOpportunity& opportunity, Stripe& stripe) {
+  while (!retransmission_queue_.is_empty()) {
+    const std::uint32_t index = retransmission_queue_[0];
     SendConnection& connection = connections_[index];
     const Turn turn = recovery_.find_lost_stripe(connection) == nullptr
                           ? Turn::kBlocked
@@ -143,8 +148,8 @@ bool Sender::poll_repairs(NicContext& nic, const PathHealth& health, SendOpportu
     if (turn == Turn::kSent || turn == Turn::kWaiting) {
       return turn == Turn::kSent;
     }
-    repair_queue_.pop_front();
-    connection.is_in_repair_queue = false;
+    retransmission_queue_.pop_front();
+    connection.is_in_retransmission_queue = false;
     if (turn != Turn::kBlocked && scheduler_.get_state(index) == Scheduler::State::kIdle) {
       scheduler_.queue_connection(index);
     }
@@ -192,7 +197,7 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
     if (turn == Turn::kBlocked) {
       scheduler_.suspend_first();
     } else if (turn == Turn::kPaced) {
-      scheduler_.delay_first(congestion_.get_limit(profile, index, 0, opportunity.now).time);
+      scheduler_.delay_first(get_limit(profile, index, 0, opportunity.now).time);
     } else {
       scheduler_.delay_first(opportunity.now + begin_port_wait(nic, connection,
                                                                opportunity.usable_planes,
@@ -230,7 +235,7 @@ float Sender::compute_turn_share(const NicContext& nic, const SendConnection& co
   if (!connection.is_uplink_paced && !has_flexible_turns(*nic.profile, connection)) {
     return 1;
   }
-  const PlaneMask planes = PathSelector::get_peer_planes(nic, connection.paths, usable_planes);
+  const PlaneMask planes = get_peer_planes(nic, connection.paths, usable_planes);
   const std::uint32_t full_count =
       std::min(connection.is_uplink_paced ? count_entitled_planes(nic, connection, planes)
                                           : nic.profile->stripe_size,
@@ -244,16 +249,16 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                                Stripe& stripe) {
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
-  SentStripe* repair =
+  SentStripe* lost_stripe =
       connection.flight.has_lost_packets() ? recovery_.find_lost_stripe(connection) : nullptr;
 
-  const SendLimit limit = congestion_.get_limit(
-      profile, connection_index, count_window_packets(nic, health, connection), opportunity.now);
+  const SendLimit limit = get_limit(profile, connection_index,
+                                    count_window_packets(nic, health, connection), opportunity.now);
   const bool is_paced = connection.is_uplink_paced;
   const std::uint32_t max_count =
-      std::min(count_next_packets(profile, connection, writes_, repair), limit.packet_count);
+      std::min(count_next_packets(profile, connection, writes_, lost_stripe), limit.packet_count);
   if (max_count == 0 || connection.liveness.is_silent() ||
-      (repair == nullptr && must_hold_new_data(profile, connection_index))) {
+      (lost_stripe == nullptr && must_hold_new_data(profile, connection_index))) {
     return Turn::kBlocked;
   }
   if (limit.time > opportunity.now && must_wait_for_grant(nic, connection, limit, opportunity)) {
@@ -263,28 +268,27 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     return Turn::kWaiting;
   }
   if (health.needs_slack(connection.paths)) [[unlikely]] {
-    prepare_routes(nic, health, connection_index, repair);
+    prepare_routes(nic, health, connection_index, lost_stripe);
   }
   PortPacer::ReadyPorts ready = opportunity.ready;
-  const PlaneMask peer_planes =
-      PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
+  const PlaneMask peer_planes = get_peer_planes(nic, connection.paths, opportunity.usable_planes);
   ready.planes &= peer_planes;
   if (ready.planes == 0) {
     return Turn::kNoPort;
   }
-  // A repeat that has waited for the connection's turn takes the place of new packets.
-  const bool uses_turn =
-      !opportunity.is_detour && (repair == nullptr || (!connection.is_in_repair_queue &&
-                                                       connection.writes.has_unsent_packets()));
-  const Route route =
-      select_stripe_route(nic, health, connection_index, repair, uses_turn, ready, opportunity);
+  // A retransmission that has waited for the connection's turn takes the place of new packets.
+  const bool uses_turn = !opportunity.is_detour &&
+                         (lost_stripe == nullptr || (!connection.is_in_retransmission_queue &&
+                                                     connection.writes.has_unsent_packets()));
+  const Route route = select_stripe_route(nic, health, connection_index, lost_stripe, uses_turn,
+                                          ready, opportunity);
   const std::uint32_t turn_size =
       profile.turn_stripe_count * std::min(profile.stripe_size, count_bits(peer_planes));
   if (route.planes == 0) {
     return skip_slots(nic, connection, route, uses_turn ? turn_size : 0, opportunity);
   }
   // A retransmission avoids ports that new data can use.
-  if (!is_paced && !follows_fault(repair) &&
+  if (!is_paced && !follows_fault(lost_stripe) &&
       !lend_unreaching_ports(profile, connection, peer_planes != opportunity.usable_planes)) {
     idle_unreaching_ports(nic, peer_planes, opportunity);
   }
@@ -301,8 +305,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     detour_planes_ = route.skipped_planes;
     detour_connection_index_ = connection_index;
   }
-  const QueuedWrite& write =
-      writes_[repair == nullptr ? connection.writes.get_current_index() : repair->write_index];
+  const QueuedWrite& write = writes_[lost_stripe == nullptr ? connection.writes.get_current_index()
+                                                            : lost_stripe->write_index];
   const float packet_size = compute_mean_wire_size(write.size, write.packet_count);
   sent.packet_size = CompactNumber::encode(packet_size);
   if (uses_turn) {
@@ -313,15 +317,16 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   if (is_turn_finished) {
     writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
   }
-  if (repair == nullptr) {
+  if (lost_stripe == nullptr) {
     take_new_packets(nic, sent);
   } else {
-    recovery_.take_lost_packets(nic, connection, *repair, sent);
+    recovery_.take_lost_packets(nic, connection, *lost_stripe, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
   emit_stripe(nic, sent, stripe);
-  record_transmission(nic, connection_index, stripe.header, route, repair == nullptr, opportunity);
-  if (repair != nullptr && (!uses_turn || is_turn_finished) &&
+  record_transmission(nic, connection_index, stripe.header, route, lost_stripe == nullptr,
+                      opportunity);
+  if (lost_stripe != nullptr && (!uses_turn || is_turn_finished) &&
       recovery_.find_lost_stripe(connection) != nullptr) {
     schedule_connection(connection_index);
   }
@@ -330,18 +335,20 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
 
 // Like select_route, for any connection and for a detour.
 Route Sender::select_stripe_route(NicContext& nic, const PathHealth& health,
-                                  std::uint32_t connection_index, const SentStripe* repair,
+                                  std::uint32_t connection_index, const SentStripe* lost_stripe,
                                   bool uses_turn, PortPacer::ReadyPorts ready,
                                   const SendOpportunity& opportunity) {
   const SendConnection& connection = connections_[connection_index];
   if (connection.is_uplink_paced) {
-    return select_paced_route(nic, health, connection_index, repair, uses_turn, ready,
+    return select_paced_route(nic, health, connection_index, lost_stripe, uses_turn, ready,
                               opportunity.now);
   }
   if (!opportunity.is_detour) [[likely]] {
-    return select_route(nic, health, connection_index, repair, uses_turn, ready, opportunity.now);
+    return select_route(nic, health, connection_index, lost_stripe, uses_turn, ready,
+                        opportunity.now);
   }
-  const Route route = path_selector_.select_detour(nic, health, connection.paths, ready.planes);
+  const Route route =
+      paths_.get<SourceRoutePolicy>().select_detour(nic, health, connection.paths, ready.planes);
   nic.ports.occupy_ports(route.idle_planes, opportunity.now, nic.profile->packet_time);
   return route;
 }
@@ -401,73 +408,59 @@ bool Sender::must_wait_for_grant(const NicContext& nic, const SendConnection& co
     return false;  // Its stripe was granted.
   }
   const bool has_open_turn = connection.is_uplink_paced && connection.turn_slot_count > 0 &&
-                             !connection.is_in_repair_queue &&
+                             !connection.is_in_retransmission_queue &&
                              connection.writes.has_unsent_packets();
   return !has_open_turn || limit.packet_count < nic.profile->stripe_size ||
          limit.time >= opportunity.now + nic.profile->round_trip ||
          !uplink_balancer_.has_free_slot(
-             PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes));
+             get_peer_planes(nic, connection.paths, opportunity.usable_planes));
 }
 
 // Ports that do not reach a peer could serve the next. But that is the same peer for every member
 // of an all-to-all, and its ports would get twice their rate. A minority of them idles.
 void Sender::idle_unreaching_ports(NicContext& nic, PlaneMask peer_planes,
                                    const SendOpportunity& opportunity) {
-  if (peer_planes != opportunity.usable_planes && nic.profile->retires_planes &&
+  if (peer_planes != opportunity.usable_planes && nic.profile->paths.retires_planes &&
       2 * count_bits(peer_planes) >= count_bits(opportunity.usable_planes)) {
     nic.ports.occupy_ports(opportunity.ready.planes & ~peer_planes, opportunity.now,
                            nic.profile->packet_time);
   }
 }
 
-// `repair` is null for new data. Occupies the ports that the route leaves idle.
+// `lost_stripe` is null for new data. Occupies the ports that the route leaves idle.
 Route Sender::select_route(NicContext& nic, const PathHealth& health,
-                           std::uint32_t connection_index, const SentStripe* repair, bool uses_turn,
-                           PortPacer::ReadyPorts ready, Picoseconds now) {
+                           std::uint32_t connection_index, const SentStripe* lost_stripe,
+                           bool uses_turn, PortPacer::ReadyPorts ready, Picoseconds now) {
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
-  if (follows_fault(repair)) {
+  if (follows_fault(lost_stripe)) {
     // A plane that has just lost a packet is the last choice for a retransmission.
     ready.planes = select_nonempty(
         ready.planes & ~connection.paths.symptom_runs.get_suspect_planes(), ready.planes);
-    // Each repeat of a whole stripe would otherwise put the same member on a lossy plane.
+    // Each retransmission of a whole stripe would otherwise put the same member on a lossy plane.
     // A busy NIC keeps its ports in step instead.
-    if (profile.balances_planes && is_draining()) {
+    if (profile.balances_planes() && is_draining()) {
       const PlaneMask first_plane =
-          get_member_planes(repair->planes, 1U << find_lowest_bit(repair->lost));
+          get_member_planes(lost_stripe->planes, 1U << find_lowest_bit(lost_stripe->lost));
       const PlaneMask other_planes =
-          ready.planes & ~get_member_planes(repair->planes, repair->lost);
-      ready.planes = count_bits(other_planes) >= count_bits(repair->lost)
+          ready.planes & ~get_member_planes(lost_stripe->planes, lost_stripe->lost);
+      ready.planes = count_bits(other_planes) >= count_bits(lost_stripe->lost)
                          ? other_planes
                          : select_nonempty(ready.planes & ~first_plane, ready.planes);
     }
   }
 
-  if (profile.retires_links && count_bits(ready.planes) > kMaxStripeSize) [[unlikely]] {
-    // A port that changes its stripe repeats and skips spines, so the planes rotate only if
-    // they are idle or shared. A peer would otherwise always get the same ones.
-    // A port that has never been used is idle, even at time 0.
-    const Picoseconds idle_time = nic.ports.find_earliest_idle_time(ready.planes);
-    if (count_sending_connections() == 1 && idle_time.count() != 0 &&
-        idle_time + profile.packet_time / 2 > now) {
-      connection.next_plane = 0;
-    }
-    // The spine follows the start time, which must be that of the stripe's own ports.
-    ready = nic.ports.find_ready_ports(
-        PortPacer::take_in_rotation(ready.planes, kMaxStripeSize, connection.next_plane), now,
-        profile.loss_deadline);
-  }
   RouteRequest request = {
       .connection_index = connection_index,
       .ready = ready,
-      .planned_spine =
-          !uses_turn ? kNoIndex : writes_[connection.writes.get_current_index()].spines.get_spine(),
-      .lost_spine = repair == nullptr || (profile.has_trimming && repair->has_congestion)
+      .spines = uses_turn ? &writes_[connection.writes.get_current_index()].spines : nullptr,
+      .lost_spine = lost_stripe == nullptr || (profile.has_trimming && lost_stripe->has_congestion)
                         ? kNoIndex
-                        : repair->label,
-      .has_other_peers = count_sending_connections() > 1,
+                        : lost_stripe->label,
+      .peer_count = count_sending_connections(),
       .paced_stripe_count = 0,
-      .is_congested = congestion_.is_congested(),
+      .is_congested =
+          congestion_.visit([](const auto& controller) { return controller.is_congested(); }),
       .now = now};
   if (profile.paces_uplinks) {
     request.paced_stripe_count = uplink_balancer_.get_stripe_count();
@@ -479,21 +472,16 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
       request.lost_spine = kNoIndex;
     }
   }
-  Route route = path_selector_.select_route(nic, health, connection.paths, request);
-  if (profile.balances_labels && !connection.paths.has_verified_route) {
-    route.label = label_balancer_.get_ack_label(connection_index, route.label);
-  }
+  const Route route = paths_.visit([&](auto& policy) {
+    const Route selected = connection.paths.has_verified_route
+                               ? Route{ready.planes, connection.paths.verified_label}
+                               : policy.select_route(nic, health, connection, request);
+    policy.record_route(profile, request, selected);
+    return selected;
+  });
   nic.ports.occupy_ports(route.idle_planes, now, profile.packet_time);
-  // Beside a Latin square, or other peers of a paced NIC, the slots of a write are irregular. They
-  // would load its receiver's links like a random choice, so it steps through the spines itself.
-  if ((has_latin_square_ ||
-       (profile.paces_uplinks && profile.retires_links && request.has_other_peers)) &&
-      uses_turn && request.planned_spine == kNoIndex) {
-    writes_[connection.writes.get_current_index()].spines = {
-        .next = static_cast<std::uint16_t>(route.label), .stride = 1};
-  }
   if (route.planes == 0 && uses_turn) {
-    writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
+    request.spines->advance(profile.label_count);
   }
   return route;
 }
@@ -528,13 +516,14 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
     wire_size = charge_uplinks(nic, connection, route, header.plane_mask, wire_size, opportunity);
     header.flags |= route.idle_planes != 0 ? HeaderFlags::kHasIdleSlot : std::uint8_t{0};
   }
-  const GrantPacer::Usage usage = congestion_.record_transmission(
-      profile, connection_index,
-      {.wire_size = wire_size,
-       .backlog = scheduler_.get_backlog(connection_index),
-       .unacknowledged_count = connection.writes.count_unacknowledged_packets(),
-       .in_flight_count = connection.flight.packet_count},
-      opportunity.now);
+  const Transmission transmission = {
+      .wire_size = wire_size,
+      .backlog = scheduler_.get_backlog(connection_index),
+      .unacknowledged_count = connection.writes.count_unacknowledged_packets(),
+      .in_flight_count = connection.flight.packet_count};
+  const GrantUsage usage = congestion_.visit([&](auto& controller) {
+    return controller.record_transmission(profile, connection_index, transmission, opportunity.now);
+  });
   header.flags |= usage.is_limited ? HeaderFlags::kIsRateLimited : std::uint8_t{0};
   if (usage.is_finishing) {
     header.data.weight_bits &= 1U;
@@ -542,13 +531,13 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
 }
 
 void Sender::prepare_routes(const NicContext& nic, const PathHealth& health,
-                            std::uint32_t connection_index, const SentStripe* repair) {
+                            std::uint32_t connection_index, const SentStripe* lost_stripe) {
   PeerPaths& paths = connections_[connection_index].paths;
-  health.prepare_stripe(nic, paths, estimate_slack(*nic.profile, connection_index, repair));
+  health.prepare_stripe(nic, paths, estimate_slack(*nic.profile, connection_index, lost_stripe));
   if (is_last_stripe(*nic.profile, connection_index)) {
     health.avoid_transmit_only_ports(paths);
   }
-  if (follows_fault(repair)) {
+  if (follows_fault(lost_stripe)) {
     health.avoid_lossy_ports(nic, paths);
   }
 }
@@ -567,14 +556,14 @@ bool Sender::is_last_stripe(const Profile& profile, std::uint32_t connection_ind
 // by the end of their write. One with a long backlog behind it may be late by half of that, unless
 // the next write waits for it. The sequence range bounds both.
 Picoseconds Sender::estimate_slack(const Profile& profile, std::uint32_t connection_index,
-                                   const SentStripe* repair) const {
-  if (follows_fault(repair)) {
+                                   const SentStripe* lost_stripe) const {
+  if (follows_fault(lost_stripe)) {
     return Picoseconds{0};
   }
   const SendConnection& connection = connections_[connection_index];
-  const float packet_rate = std::min(profile.packet_rate * scheduler_.get_share(connection_index),
-                                     congestion_.get_window_size(profile, connection_index) /
-                                         convert_to_float(profile.round_trip));
+  const float packet_rate =
+      std::min(profile.packet_rate * scheduler_.get_share(connection_index),
+               get_window_size(profile, connection_index) / convert_to_float(profile.round_trip));
   const auto current_count = static_cast<float>(connection.writes.count_current_packets(writes_));
   const float backlog_count = scheduler_.get_backlog(connection_index) /
                               static_cast<float>(profile.config.mtu + kHeaderSize);
@@ -591,15 +580,8 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
   SendConnection& connection = connections_[sent.connection_index];
   const QueuedWrite& write = writes_[sent.write_index];
   const std::uint32_t stripe_id = recovery_.add_stripe(connection, sent);
-  if (profile.balances_labels) {
-    if (connection.paths.has_verified_route || connection.paths.leaf == nic.location.leaf) {
-      label_balancer_.assign_stripe_label(stripe_id, sent);
-    } else {
-      label_balancer_.assign_labels(
-          nic, connection.paths.peer, stripe_id, sent,
-          connection.liveness.has_recent_progress(*nic.profile, sent.send_time));
-    }
-  }
+  paths_.visit(
+      [&](auto& policy) { return policy.record_stripe(nic, connection, stripe_id, sent); });
   const std::uint32_t packet_index = sent.sequence - write.first_sequence;
   const std::uint32_t generation =
       recovery_.get_stripes()[stripe_id].generation & HeaderFlags::kGenerationMask;

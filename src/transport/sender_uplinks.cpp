@@ -32,7 +32,7 @@ bool Sender::poll_local_peers(NicContext& nic, const PathHealth& health,
 
 // Like select_route, for a peer behind oversubscribed uplinks.
 Route Sender::select_paced_route(NicContext& nic, const PathHealth& health,
-                                 std::uint32_t connection_index, const SentStripe* repair,
+                                 std::uint32_t connection_index, const SentStripe* lost_stripe,
                                  bool uses_turn, PortPacer::ReadyPorts ready, Picoseconds now) {
   constexpr std::uint32_t kMaxSkippedStripeCount = 4;
   const Profile& profile = *nic.profile;
@@ -41,8 +41,8 @@ Route Sender::select_paced_route(NicContext& nic, const PathHealth& health,
   for (std::uint32_t skipped_count = 0;; ++skipped_count) {
     const PlaneMask free_planes = uplink_balancer_.find_free_slots(ready_planes);
     // A last retransmission after a fault must be able to avoid the suspect planes.
-    ready.planes = uses_turn || repair->has_congestion ? free_planes : ready_planes;
-    Route route = select_route(nic, health, connection_index, repair, uses_turn, ready, now);
+    ready.planes = uses_turn || lost_stripe->has_congestion ? free_planes : ready_planes;
+    Route route = select_route(nic, health, connection_index, lost_stripe, uses_turn, ready, now);
 
     if (route.planes != 0 && uses_turn && skipped_count < kMaxSkippedStripeCount &&
         !connection.paths.has_verified_route) {
@@ -75,8 +75,7 @@ std::uint32_t Sender::count_entitled_planes(const NicContext& nic, const SendCon
 float Sender::charge_uplinks(const NicContext& nic, const SendConnection& connection,
                              const Route& route, PlaneMask sent_planes, float wire_size,
                              const SendOpportunity& opportunity) {
-  const PlaneMask peer_planes =
-      PathSelector::get_peer_planes(nic, connection.paths, opportunity.usable_planes);
+  const PlaneMask peer_planes = get_peer_planes(nic, connection.paths, opportunity.usable_planes);
   uplink_balancer_.use_slots(sent_planes | ~peer_planes);
   const std::uint32_t idle_size =
       count_bits(route.idle_planes) * (nic.profile->config.mtu + kHeaderSize);
@@ -99,7 +98,7 @@ void Sender::balance_uplinks(NicContext& nic, const PathHealth& health, const Se
   }
   uplink_pacer_.record_deliveries(
       get_member_planes(stripe.planes, outcomes.arrived | outcomes.trimmed));
-  if (!nic.profile->balances_uplinks) {
+  if (!nic.profile->balances_uplinks()) {
     return;
   }
   uplink_balancer_.record_report(

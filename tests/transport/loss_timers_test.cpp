@@ -1,7 +1,7 @@
 #include <set>
 
 #include "transport/nic_fixture.hpp"
-#include "transport/recovery/loss_recovery.hpp"
+#include "transport/recovery/fabric_loss_detector.hpp"
 #include "transport/recovery/silence_prober.hpp"
 
 namespace spray::transport {
@@ -31,6 +31,7 @@ TEST_F(LossTimersTest, RetransmissionsHaveNoFixedPeriodWithoutTrimming) {
   std::set<Picoseconds> loss_times;
   for (int index = 0; index < 100; ++index) {
     LossRecovery recovery(get_profile());
+    FabricLossDetector detector;
     PathHealth health(get_profile(), 0);
     SendConnection connection;
     SentStripe lost_stripe = {.lost = 1};
@@ -40,8 +41,9 @@ TEST_F(LossTimersTest, RetransmissionsHaveNoFixedPeriodWithoutTrimming) {
     Picoseconds now{0};
     for (MemberMask lost = 0; lost == 0;) {
       now = recovery.get_stripes().get_next_deadline();
-      if (recovery.poll_expired_stripe(now)) {
-        lost = recovery.handle_timeout({get_nic(), health, connection, now}, stripe_id, {}).lost;
+      const LossRecovery::Context context = {get_nic(), health, connection, 0, now};
+      if (recovery.poll_expired_stripe(now) && recovery.begin_timeout(context, stripe_id, {})) {
+        lost = detector.handle_stripe_timeout(recovery, context, stripe_id, {}).lost;
       }
     }
     loss_times.insert(now);
@@ -67,14 +69,14 @@ class SilenceProberTest : public NicFixture {
     SilenceProber prober;
     prober.begin_silence(get_nic(), connection.liveness, 0, 0us);
     Silence silence;
-    while (prober.get_next_deadline() != kNever) {
-      const Picoseconds now = prober.get_next_deadline();
-      EXPECT_EQ(prober.poll_expired_connection(now), 0);
-      const SilenceProber::Outcome outcome =
-          prober.handle_timeout(get_nic(), connection, 0, get_profile().loss_deadline, now);
-      silence.probe_count += outcome == SilenceProber::Outcome::kProbe ? 1 : 0;
-      silence.data_probe_count += outcome == SilenceProber::Outcome::kDataProbe ? 1 : 0;
-      silence.timeout_time = outcome == SilenceProber::Outcome::kTimeout ? now : kNever;
+    while (prober.get_timers().get_next_deadline() != kNever) {
+      const Picoseconds now = prober.get_timers().get_next_deadline();
+      EXPECT_EQ(prober.get_timers().poll_expired_connection(now), 0);
+      const ProbeDecision::Action outcome =
+          prober.handle_timeout(get_nic(), connection, 0, get_profile().loss_deadline, now).action;
+      silence.probe_count += outcome == ProbeDecision::Action::kProbe ? 1 : 0;
+      silence.data_probe_count += outcome == ProbeDecision::Action::kDataProbe ? 1 : 0;
+      silence.timeout_time = outcome == ProbeDecision::Action::kTimeout ? now : kNever;
     }
     return silence;
   }

@@ -49,7 +49,7 @@ class RateGrantTest : public testing::Test {
   NicContext nic_{profile_, 0};
   RateController controller_;
   GrantPacer pacer_;
-  GrantPacer::Usage usage_;
+  GrantUsage usage_;
   Picoseconds now_{0};
 };
 

@@ -87,7 +87,7 @@ void TestNetwork::run_events() {
   for (NicId nic = 0; nic < endpoints_.size(); ++nic) {
     Stripe stripe{};
     while (endpoints_[nic].poll_stripe(now_, stripe)) {
-      const bool shares_plane = !profile_.has_bounded_delay && is_data_class(stripe.header);
+      const bool shares_plane = !profile_.is_fabric() && is_data_class(stripe.header);
       if (shares_plane) {
         shared_plane_ = find_next_plane(stripe.header.plane_mask, shared_plane_ + 1);
         endpoints_[nic].set_shared_plane(stripe.header, shared_plane_);

@@ -33,13 +33,10 @@ std::uint64_t estimate_memory_size(const Environment& environment, std::span<con
       nics.size() * sizeof(SimulatedNic) +
       incoming.write_count * (sizeof(workload::ReceiverHalf) + sizeof(Picoseconds)) +
       estimate_transport_memory_size(outgoing, incoming);
-  if (environment.profile.recycles_labels) {
-    size += outgoing.connection_count * sizeof(transport::LabelCache);
-  }
-  if (environment.profile.balances_labels) {
-    size += outgoing.connection_count *
-            transport::LabelBalancer::get_connection_size(environment.profile);
-  }
+  size += outgoing.connection_count *
+          transport::PathPolicy(environment.profile).visit([&](const auto& policy) {
+            return policy.get_connection_size(environment.profile);
+          });
   for (const NicId nic : nics) {
     size += BlockProgress::estimate_memory_size(environment.plan, nic) +
             metrics::TransferTimer::estimate_memory_size(environment.plan, nic) +

@@ -189,7 +189,8 @@ class BasicSimulatedNic {
   // the label of its header.
   [[nodiscard]] const transport::MemberLabels* find_member_labels(
       const transport::Stripe& stripe) const {
-    if (!environment_->profile.balances_labels || !transport::is_data_class(stripe.header)) {
+    if (!environment_->profile.paths.has_member_labels ||
+        !transport::is_data_class(stripe.header)) {
       return nullptr;
     }
     return is_client_packet(stripe.header) ? &client_->get_member_labels()

@@ -43,9 +43,8 @@ SendLimit GrantPacer::get_limit(const Profile& profile, std::uint32_t in_flight_
           next_send_time_};
 }
 
-GrantPacer::Usage GrantPacer::record_transmission(const Profile& profile,
-                                                  const Transmission& transmission,
-                                                  Picoseconds now) {
+GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmission& transmission,
+                                           Picoseconds now) {
   if (divisor_bits_ == 0) {
     next_send_time_ = now - profile.round_trip;
     return {};

@@ -15,25 +15,13 @@ inline bool has_deep_buffers(const Profile& profile) {
 // which it is no longer in debt. Until the first grant, the rate is the line rate.
 class GrantPacer {
  public:
-  struct Transmission {
-    float wire_size;
-    float backlog;  // Wire bytes that are left to send.
-    std::uint32_t unacknowledged_count = 0;
-    std::uint32_t in_flight_count = 0;
-  };
-
-  // What the stripe tells the receiver.
-  struct Usage {
-    bool is_limited = false;  // A higher grant would be used.
-    // The backlog ends within a round trip or a packet, when the other senders can first use this
-    // share.
-    bool is_finishing = false;
-  };
+  GrantPacer() = default;
+  explicit GrantPacer(const Profile& /*profile*/) {}
 
   [[nodiscard]] SendLimit get_limit(const Profile& profile, std::uint32_t in_flight_count,
                                     Picoseconds now) const;
-  [[nodiscard]] Usage record_transmission(const Profile& profile, const Transmission& transmission,
-                                          Picoseconds now);
+  [[nodiscard]] GrantUsage record_transmission(const Profile& profile,
+                                               const Transmission& transmission, Picoseconds now);
   // Returns whether the connection may send much earlier than before.
   bool handle_feedback(NicContext& nic, const CongestionFeedback& feedback, Picoseconds now);
 

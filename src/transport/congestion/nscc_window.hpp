@@ -1,7 +1,6 @@
 #pragma once
 
-#include "transport/congestion_feedback.hpp"
-#include "transport/profile.hpp"
+#include "transport/congestion/controller_base.hpp"
 
 namespace spray::transport {
 
@@ -47,6 +46,24 @@ class NsccWindow {
   std::uint32_t ignored_count_ = 0;  // Packets in flight at the last quick adapt, yet to report.
   std::uint16_t sender_count_ = 0;   // The receiver's latest report; 0 if there is none.
   bool is_quick_adapt_triggered_ = false;
+};
+
+// `congestion_control = "nscc"` on a fabric.
+class NsccController : public WindowController<NsccWindow> {
+ public:
+  static constexpr bool kAllowsForLongRtt = false;
+
+  [[nodiscard]] static bool is_selected(const Profile& profile) {
+    return profile.is_fabric() && profile.config.congestion_control == CongestionControl::kNscc;
+  }
+
+  // A window does not follow the queue, so its packets can wait behind those of all other senders.
+  [[nodiscard]] CongestionStatus get_status(const Profile& profile, std::uint32_t index,
+                                            std::uint32_t /*in_flight_count*/,
+                                            Picoseconds send_time) const {
+    return {.is_receiver_overloaded = get_state(index).has_overload_since(send_time),
+            .flight_time = get_state(index).get_max_queue_time(profile)};
+  }
 };
 
 }  // namespace spray::transport

@@ -5,7 +5,7 @@ namespace spray::transport {
 void UplinkBalancer::allocate_tables(NicContext& nic) {
   const Profile& profile = *nic.profile;
   planes_.resize(std::size_t{kLeafGroupCount} * profile.plane_count);
-  spine_credits_.resize(std::size_t{profile.retires_links ? profile.label_count : 0} *
+  spine_credits_.resize(std::size_t{profile.paths.retires_links ? profile.label_count : 0} *
                         profile.plane_count);
   // The NICs of a leaf see the same delays, and must not all skip at once.
   for (float& credit : spine_credits_) {
@@ -75,7 +75,7 @@ void UplinkBalancer::record_report(NicContext& nic, const UplinkPacer& pacer,
                                      -kPlaneMargin, kMaxSkipShare);
         state.skip_share =
             clamp_float(state.integral + kPlaneProportionalGain * error, 0.0F, kMaxSkipShare);
-        if (profile.retires_links) {
+        if (profile.paths.retires_links) {
           float& credit = get_spine_credit(profile, report.label, plane);
           credit = clamp_float(credit + kSpineGain * (excess_delay - spine_threshold) / spine_lag,
                                0.0F, 2.0F);
@@ -102,10 +102,10 @@ PlaneMask UplinkBalancer::take_skipped_planes(const Profile& profile, std::uint3
   PlaneMask skipped_planes = 0;
   visit_planes(planes, [&](std::uint32_t plane) {
     // A spine's credit falls with each short delay, which filters noise.
-    float& credit =
-        profile.retires_links ? get_spine_credit(profile, label, plane) : states[plane].skip_credit;
+    float& credit = profile.paths.retires_links ? get_spine_credit(profile, label, plane)
+                                                : states[plane].skip_credit;
     credit += states[plane].skip_share - common_share;
-    if ((profile.retires_links && take_credit(get_spine_credit(profile, label, plane))) ||
+    if ((profile.paths.retires_links && take_credit(get_spine_credit(profile, label, plane))) ||
         take_credit(states[plane].skip_credit)) {
       skipped_planes |= PlaneMask{1} << plane;
     }

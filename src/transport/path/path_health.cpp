@@ -38,7 +38,7 @@ bool is_test_probe_due(const NicContext& nic, const ComponentTable::Entry& entry
                        bool tests_peer_ports, Picoseconds now) {
   const Profile& profile = *nic.profile;
   const ComponentHealth& health = entry.health;
-  if (!profile.has_control_priority || !entry.component.is_port() || !health.needs_test_probes() ||
+  if (!profile.is_fabric() || !entry.component.is_port() || !health.needs_test_probes() ||
       health.get_excess_delay().count() != 0) {
     return false;
   }
@@ -80,7 +80,7 @@ void PathHealth::visit_ports(const NicContext& nic, NicId peer, Visitor visit) c
 template <typename Visitor>
 void PathHealth::visit_links(const NicContext& nic, std::uint32_t leaf, std::uint32_t label,
                              Visitor visit) const {
-  if (leaf != nic.location.leaf && nic.profile->retires_links) {
+  if (leaf != nic.location.leaf && nic.profile->paths.retires_links) {
     for (const std::uint32_t node : {nic.location.leaf, leaf}) {
       std::ranges::for_each(table_.find_planes(Component::make_link(node, label)), visit);
     }
@@ -185,7 +185,7 @@ std::optional<Component> PathHealth::extend_runs(const NicContext& nic, PeerPath
   // After a write's last timely packet, all symptoms of one bad link are consecutive.
   const Component link = Component::make_link(paths.leaf, route.label, plane);
   const Component last_link = std::exchange(last_symptom_link_, link);
-  const bool is_same_link = last_link.key == link.key && profile.retires_links &&
+  const bool is_same_link = last_link.key == link.key && profile.paths.retires_links &&
                             profile.label_count > 1 && paths.leaf != nic.location.leaf;
   if (profile.port_count == 1 || is_same_link) {
     return std::nullopt;
@@ -193,7 +193,7 @@ std::optional<Component> PathHealth::extend_runs(const NicContext& nic, PeerPath
   // Entropy labels keep hashing to a bad link, so short runs happen by chance. They also do on a
   // fabric with many dead links.
   const std::uint32_t length =
-      profile.balances_labels || get_retired_link_count() > kMaxRareLinkCount
+      profile.paths.has_member_labels || get_retired_link_count() > kMaxRareLinkCount
           ? SymptomRuns::kMaxLength
           : kPortRunLength;
   if (last_link.get_node() != paths.leaf && symptom_runs_.record_symptom(plane) >= length) {
@@ -250,7 +250,7 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
   };
   visit_ports(nic, paths.peer, include_entry);
   visit_links(nic, paths.leaf, route.label, include_entry);
-  if (!profile.retires_planes || (explained_planes & plane_bit) != 0) {
+  if (!profile.paths.retires_planes || (explained_planes & plane_bit) != 0) {
     return;
   }
   tests_peer_ports_ = !paths.has_many_senders;
@@ -270,14 +270,14 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
     paths.avoided_planes |= plane_bit;
     // The NIC's own port explains the failed ports of two peers too, but so does their leaf. It
     // stays in use unless it loses probes within its own leaf.
-    if (profile.has_control_priority && count_down_ports(table_, route.plane) > 1 &&
+    if (profile.is_fabric() && count_down_ports(table_, route.plane) > 1 &&
         profile.topology->get_leaf_nics(nic.location.leaf).size() > 1) {
       record_failure(nic, Component::make_port(nic.id, route.plane), paths.peer,
                      Evidence::kDoubtfulLoss, now);
     }
     return;
   }
-  const bool has_link = profile.retires_links && paths.leaf != nic.location.leaf;
+  const bool has_link = profile.paths.retires_links && paths.leaf != nic.location.leaf;
   const bool is_port_suspect = find_penalized_port(nic, paths, route.plane).has_value();
   // The losses of a run count once, since they may be the start of an outage. Those of a link count
   // when it answers a probe.
@@ -294,7 +294,7 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
 void PathHealth::record_link_outage(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
                                     Picoseconds now) {
   const Component link = Component::make_link(paths.leaf, route.label, route.plane);
-  if (nic.profile->retires_links && nic.profile->label_count > 1 && !link.is_local(nic) &&
+  if (nic.profile->paths.retires_links && nic.profile->label_count > 1 && !link.is_local(nic) &&
       (nic.up_planes & link.get_plane_bit()) != 0 &&
       route.send_time >= table_.get_health(link).get_change_time()) {
     record_failure(nic, link, paths.peer, Evidence::kOutage, now);
@@ -310,7 +310,8 @@ void PathHealth::record_failure(NicContext& nic, Component component, NicId prob
 void PathHealth::cancel_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
                              Picoseconds now) {
   const Component link = Component::make_link(paths.leaf, route.label, route.plane);
-  if (nic.profile->retires_links && !link.is_local(nic) && !table_.get_health(link).is_healthy()) {
+  if (nic.profile->paths.retires_links && !link.is_local(nic) &&
+      !table_.get_health(link).is_healthy()) {
     update_health(nic, link, paths.peer, now, &ComponentHealth::withdraw_failure);
   }
 }
@@ -340,7 +341,7 @@ void PathHealth::record_delay(NicContext& nic, PeerPaths& paths, const SentRoute
   const Component link = Component::make_link(paths.leaf, route.label, route.plane);
   if (port) {
     update_health(nic, *port, paths.peer, now, &ComponentHealth::record_delay, excess_delay);
-  } else if (profile.retires_links && !link.is_local(nic) &&
+  } else if (profile.paths.retires_links && !link.is_local(nic) &&
              !table_.get_health(link).is_retired()) {
     update_health(nic, link, paths.peer, now, &ComponentHealth::record_delay, excess_delay);
     // A queue that a link at its full rate explains is left to congestion control. A wrong
@@ -371,7 +372,7 @@ void PathHealth::report_loss(NicContext& nic, const PeerPaths& paths, const Sent
       table_.get_health(Component::make_link(paths.leaf, route.label, route.plane));
   // A loss that a wider component explains by now needs no report, and a second one within a round
   // trip is rarely a second faulty link.
-  if (!nic.profile->retires_links || !health.is_retired() || now < next_report_time_ ||
+  if (!nic.profile->paths.retires_links || !health.is_retired() || now < next_report_time_ ||
       table_.get_health(Component::make_link(nic.location.leaf, route.label, route.plane))
           .is_retired()) {
     return;
@@ -405,7 +406,7 @@ void PathHealth::send_link_packet(NicContext& nic, PacketKind kind, NicId destin
 void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header, Picoseconds now) {
   const Profile& profile = *nic.profile;
   LinkFields fields = header.link;
-  if (!profile.retires_links || fields.plane >= profile.plane_count ||
+  if (!profile.paths.retires_links || fields.plane >= profile.plane_count ||
       fields.spine >= profile.label_count ||
       fields.far_leaf >= profile.topology->get_leaf_count()) {
     ++nic.counters.rejected_packets;
@@ -444,7 +445,7 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
 void PathHealth::handle_link_signal(NicContext& nic, std::uint32_t plane, bool is_up,
                                     Picoseconds now) {
   const Component port = Component::make_port(nic.id, plane);
-  if (nic.profile->balances_planes) {
+  if (nic.profile->balances_planes()) {
     is_up ? update_health(nic, port, nic.id, now, &ComponentHealth::record_answer)
           : record_failure(nic, port, nic.id, Evidence::kOutage, now);
   }
@@ -457,7 +458,7 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
   const std::uint32_t leaf = profile.get_location(header.source).leaf;
   // Of one direction. Unequal cables explain a small one.
   const Picoseconds excess_delay = (rtt - get_min_rtt(profile)) / 2;
-  const bool is_delayed = profile.has_control_priority && 2 * excess_delay > get_min_rtt(profile);
+  const bool is_delayed = profile.is_fabric() && 2 * excess_delay > get_min_rtt(profile);
   const bool is_port_suspect =
       paths != nullptr && find_penalized_port(nic, *paths, plane).has_value();
   bool is_route_lossy = false;
@@ -500,7 +501,7 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
     handle_link_signal(nic, plane, false, now);
   }
   record_answer(Component::make_port(header.source, plane));
-  if (profile.retires_links && leaf != nic.location.leaf) {
+  if (profile.paths.retires_links && leaf != nic.location.leaf) {
     record_answer(Component::make_link(nic.location.leaf, header.label, plane));
     record_answer(Component::make_link(leaf, header.label, plane));
   }
@@ -518,7 +519,7 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
 void PathHealth::postpone_probes(NicContext& nic, std::uint32_t plane, Picoseconds rtt,
                                  Picoseconds now) {
   const Profile& profile = *nic.profile;
-  if (rtt > profile.loss_deadline && profile.has_control_priority) {
+  if (rtt > profile.loss_deadline && profile.is_fabric()) {
     table_.update_entries(nic, now, [&](Entry& entry) {
       if (entry.component.get_plane() == plane) {
         entry.health.postpone_probe(get_scale(profile, entry.component), 4 * rtt, now);
@@ -624,8 +625,8 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
   table_.update_entries(nic, now, [&](Entry& entry) {
     ComponentHealth& health = entry.health;
     if (health.get_due_time() <= now && health.is_probed()) {
-      if (profile.has_control_priority && entry.component.is_port() &&
-          entry.component.is_local(nic) && health.is_retired()) {
+      if (profile.is_fabric() && entry.component.is_port() && entry.component.is_local(nic) &&
+          health.is_retired()) {
         probe_directions(nic, entry, now);
       } else {
         send_probe(nic, entry, now);

@@ -26,7 +26,7 @@ class PathHealth {
   // Never empty: when every port is retired, their states carry no information.
   [[nodiscard]] PlaneMask get_usable_planes(const NicContext& nic) const {
     return select_nonempty(nic.up_planes & ~table_.get_summary().advertisement.retired_planes,
-                           select_nonempty(nic.up_planes, nic.location.plane_mask));
+                           nic.get_up_planes());
   }
   // These two add the retired ports of which that direction works.
   [[nodiscard]] PlaneMask get_transmit_planes(const NicContext& nic) const {
@@ -88,7 +88,7 @@ class PathHealth {
 
   [[nodiscard]] PlaneMask get_advertised_planes(const NicContext& nic) const {
     return (table_.get_summary().advertisement.retired_planes |
-            (nic.profile->retires_planes ? nic.location.plane_mask & ~nic.up_planes : 0)) &
+            (nic.profile->paths.retires_planes ? nic.location.plane_mask & ~nic.up_planes : 0)) &
            ~table_.get_summary().receive_only_planes;
   }
   [[nodiscard]] PathAdvertisement get_advertisement(const NicContext& nic) const {

@@ -55,6 +55,17 @@ struct PeerPaths {
   bool has_replaced_slow_route : 1 = false;  // The loss timers still allow for that round trip.
   bool has_port_entries : 1 = false;         // In the ComponentTable.
   bool has_many_senders : 1 = false;         // More than kFewSenderCount, by the peer's latest ACK.
+
+  void set_verified_route(std::uint32_t plane, std::uint16_t label, bool is_slow) {
+    has_verified_route = true;
+    replace_verified_route(plane, label, is_slow);
+  }
+  void replace_verified_route(std::uint32_t plane, std::uint16_t label, bool is_slow) {
+    verified_plane = static_cast<std::uint8_t>(plane);
+    verified_label = label;
+    has_replaced_slow_route = has_replaced_slow_route || (is_verified_route_slow && !is_slow);
+    is_verified_route_slow = is_slow;
+  }
 };
 
 }  // namespace spray::transport

@@ -13,7 +13,7 @@ void PortWeights::update_weights(const Profile& profile) {
   const float gain_scale =
       std::min(convert_to_float(profile.drain_time) / convert_to_float(profile.round_trip), 1.0F);
   // Behind oversubscribed uplinks, the senders respond to each plane's queues themselves.
-  const float proportional_gain = profile.balances_uplinks ? 0 : 0.4F * gain_scale;
+  const float proportional_gain = profile.balances_uplinks() ? 0 : 0.4F * gain_scale;
   // The change of the integral in one round trip. An excess share of trims lowers it by as much.
   constexpr float kMarkGain = 0.1F;
   // The excess share of marks that keeps a slow port busy.

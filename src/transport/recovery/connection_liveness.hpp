@@ -42,7 +42,7 @@ struct ConnectionLiveness {
   // grow exponentially in that count. The evidence expires with each probe and each timely ACK.
   // On a host network the cause is rather a paused peer.
   void record_progress(const Profile& profile, Picoseconds now) {
-    if (is_stalled(profile, now) && profile.has_bounded_delay) {
+    if (is_stalled(profile, now) && profile.is_fabric()) {
       fast_probe_count = kFastProbeCount;
     } else if (is_flapping()) {
       --fast_probe_count;

@@ -7,7 +7,7 @@ namespace spray::transport {
 void HeldProbes::handle_probe(NicContext& nic, const Probe& probe, Picoseconds now) {
   constexpr std::uint32_t kOctaveCount = 8;
   const Profile& profile = *nic.profile;
-  if ((probe.header.flags & HeaderFlags::kRequestsHeldReply) == 0) {
+  if ((probe.header.flags & HeaderFlags::kRequestsHeldReply) == 0 || !profile.is_fabric()) {
     return;
   }
   // A NIC with few ports sends the requested copies at different times instead.

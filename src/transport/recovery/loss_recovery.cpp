@@ -1,5 +1,7 @@
 #include "transport/recovery/loss_recovery.hpp"
 
+#include <utility>
+
 namespace spray::transport {
 namespace {
 
@@ -15,7 +17,7 @@ void visit_routes(const SentStripe& stripe, MemberMask members, Visitor visit) {
 // retransmission of one packet could meet such a drop.
 std::uint8_t draw_timer_jitter(NicContext& nic) {
   const Profile& profile = *nic.profile;
-  if (profile.has_trimming || !profile.has_bounded_delay) {
+  if (profile.has_trimming || !profile.is_fabric()) {
     return 0;
   }
   constexpr std::int64_t kMaxJitter = 16;
@@ -102,7 +104,7 @@ void LossRecovery::track_cumulative_sequence(SendConnection& connection,
 
 LossRecovery::AckResult LossRecovery::measure_ack(const Context& context, std::uint32_t stripe_id,
                                                   const AckFields& ack, bool has_nic_backlog) {
-  const auto& [nic, health, connection, now] = context;
+  const auto& [nic, health, connection, connection_index, now] = context;
   SentStripe& stripe = stripes_[stripe_id];
   PeerPaths& paths = connection.paths;
   // Duplicates of this ACK, or of a member, count once.
@@ -124,30 +126,11 @@ LossRecovery::AckResult LossRecovery::measure_ack(const Context& context, std::u
   return result;
 }
 
-void LossRecovery::record_late_ack(const Profile& profile, const PacketHeader& header,
-                                   bool was_stalled, Picoseconds now) {
-  const AckFields& ack = header.ack;
-  if (!profile.has_bounded_delay) {
-    if (ack.arrived != 0 && (header.flags & HeaderFlags::kHasNewBytes) == 0) {
-      rtt_.record_duplicate(profile, now);
-    }
-    return;
-  }
-  const bool is_every_ack_late = ack.arrived != 0 && rtt_.lacks_samples(profile, now);
-  if (is_every_ack_late || ack.trimmed != 0 ||
-      (was_stalled && (header.flags & HeaderFlags::kHasNewBytes) != 0)) {
-    // A deadline that expires before the ACKs come leaves the sender without round-trip samples
-    // and congestion reports, and its repeats then keep the queues full.
-    rtt_.back_off(profile, now, is_every_ack_late);
-    stripes_.set_expiry_age(rtt_.get_query_timeout());
-  }
-}
-
 // Sets the queueing delay of `result`, and returns the members that were late. The known delay
 // of their routes must reach neither the timers nor the congestion control.
 MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack,
                                     bool has_nic_backlog, AckResult& result) {
-  const auto& [nic, health, connection, now] = context;
+  const auto& [nic, health, connection, connection_index, now] = context;
   const Profile& profile = *nic.profile;
   SentStripe& stripe = stripes_[result.stripe_id];
   const MemberMask arrived = result.outcomes.arrived;
@@ -156,7 +139,7 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
   float rtt = std::max(convert_to_float(result.arrival_time - stripe.send_time), 1.0F);
   // The member that completes a stripe is acknowledged at once, unless the receiver is paused.
   float skew = 0;
-  if (!profile.has_bounded_delay) {
+  if (!profile.is_fabric()) {
     // A long pause of a host must not stretch the timers of later losses up to the timeout.
     rtt = std::min(rtt, convert_to_float(profile.config.timeout / 16));
   } else if ((stripe.outstanding & ~(arrived | result.outcomes.trimmed)) == 0) {
@@ -179,7 +162,7 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
     excess_delay = (rtt - health.get_min_rtt(nic, connection.paths)) / 2;
   }
   const float tolerance = rtt_.get_skew_tolerance(convert_to_float(health.get_min_rtt(profile)));
-  const bool is_late = excess_delay > tolerance && profile.weighs_delays;
+  const bool is_late = excess_delay > tolerance && profile.paths.weighs_delays;
   if (is_late || (arrived_count == 1 && health.has_penalties())) [[unlikely]] {
     const auto find_route_delay = [&] {
       return convert_to_float(context.health.find_excess_delay(
@@ -217,7 +200,7 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
   // The queue of one slow plane grows so gradually in a deep buffer that the timers would follow
   // it.
   const bool is_from_slow_plane =
-      arrived_count == 1 && profile.balances_planes &&
+      arrived_count == 1 && profile.balances_planes() &&
       profile.drain_time > 4 * profile.round_trip &&
       result.queueing_delay > std::max(convert_to_float(4 * profile.round_trip), tolerance) &&
       rtt < convert_to_float(profile.loss_deadline) && connection.is_overtaken(stripe.sequence);
@@ -230,7 +213,7 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
 // An ACK of `stripe` has reported an arrival `skew` picoseconds after its first one.
 void LossRecovery::update_timers(const Context& context, const SentStripe& stripe, float skew,
                                  bool has_nic_backlog) {
-  const auto& [nic, health, connection, now] = context;
+  const auto& [nic, health, connection, connection_index, now] = context;
   const Profile& profile = *nic.profile;
   const float min_rtt = health.get_min_rtt(nic, connection.paths);
   // A probe passes an idle slow link in time, so only data shows that the new route is faster.
@@ -255,7 +238,7 @@ void LossRecovery::update_timers(const Context& context, const SentStripe& strip
 }
 
 MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
-                                   const AckResult& result, bool is_nic_idle) {
+                                   const AckResult& result) {
   const Profile& profile = *context.nic.profile;
   SendConnection& connection = context.connection;
   SentStripe& stripe = stripes_[result.stripe_id];
@@ -282,20 +265,99 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
   }
   if (stripe.outstanding == 0) {
     release_if_resolved(result.stripe_id);
-  } else if (!profile.has_bounded_delay) {
-    handle_host_report(context, result.stripe_id, ack);
-  } else if (profile.has_trimming && stripe.has_congestion) {
-    stripe.has_sibling = false;  // A trimmed sibling skipped the queue that the others wait in.
-  } else if (count_bits(ack.placed) >= count_bits(stripe.outstanding)) {
-    // A minority would prove nothing: one plane with shorter queues is the likelier cause.
-    stripe.has_sibling = true;
-    const Picoseconds timeout =
-        rtt_.get_reorder_timeout(result.arrival_time - stripe.send_time) + profile.reorder_margin;
-    stripes_.set_timer(
-        result.stripe_id,
-        stripe.send_time + std::min(timeout, get_max_age(context, stripe, is_nic_idle)));
   }
   return unplaced;
+}
+
+bool LossRecovery::begin_timeout(const Context& context, std::uint32_t stripe_id,
+                                 const SenderLoad& load) {
+  SentStripe& stripe = stripes_[stripe_id];
+  if (stripe.outstanding == 0) {
+    confirm_losses(context, stripe, load);
+  } else if (context.health.has_penalties() && await_delayed_routes(context, stripe_id)) {
+    return false;
+  }
+  resolve_members(context.connection, stripe,
+                  context.connection.writes.find_acknowledged_members(stripe.sequence));
+  if (stripe.outstanding == 0) {
+    release_if_resolved(stripe_id);
+    return false;
+  }
+  return true;
+}
+
+// Declares the packets in `stripe.suspected` lost, and reports their routes to path health.
+void LossRecovery::confirm_losses(const Context& context, SentStripe& stripe,
+                                  const SenderLoad& load) {
+  if (!stripe.is_attributed && !load.has_overflow_evidence(stripe) &&
+      context.connection.liveness.last_progress_time > stripe.send_time) {
+    attribute_losses(context, stripe, stripe.suspected, load.congestion.may_overflow);
+  }
+  report_losses(context, stripe, std::exchange(stripe.suspected, 0));
+}
+
+// Returns true if the stripe gets more time. It does even if the cumulative sequence covers it,
+// since its own ACK measures the delay. That may return on the delayed route too.
+bool LossRecovery::await_delayed_routes(const Context& context, std::uint32_t stripe_id) {
+  SentStripe& stripe = stripes_[stripe_id];
+  const Picoseconds excess_delay = context.health.find_excess_delay(
+      context.nic, context.connection.paths, get_member_planes(stripe.planes, stripe.outstanding),
+      stripe.label);
+  // A timely member would have been acknowledged by now, so the ACK may be lost.
+  bool has_timely_member = false;
+  if (!stripe.has_placed_member && excess_delay.count() != 0) {
+    visit_planes(stripe.get_planes(stripe.outstanding), [&](std::uint32_t plane) {
+      has_timely_member |= context.health
+                               .find_excess_delay(context.nic, context.connection.paths,
+                                                  PlaneMask{1} << plane, stripe.label)
+                               .count() == 0;
+    });
+  }
+  // While the connection has slack, a wait costs nothing. After that a retransmission is faster.
+  const SendConnection& connection = context.connection;
+  Picoseconds slack = connection.writes.has_unsent_packets()
+                          ? convert_to_duration(connection.paths.slack.decode())
+                          : Picoseconds{0};
+  // Each new write renews the slack, but not for the packets of an earlier one.
+  if (stripe.write_index != connection.writes.get_current_index()) {
+    slack = std::max(slack - (context.now - stripe.send_time), Picoseconds{0});
+  }
+  const Picoseconds due_time =
+      std::min(stripe.send_time + 2 * excess_delay, context.now + slack) +
+      (stripe.is_delayed && slack < rtt_.get_query_timeout() ? -slack : rtt_.get_query_timeout());
+  if (excess_delay.count() == 0 || has_timely_member || context.now >= due_time) {
+    return false;
+  }
+  if (!stripe.is_delayed) {
+    stripe.is_delayed = true;
+    std::uint16_t& count = context.connection.flight.delayed_count;
+    count = static_cast<std::uint16_t>(count + count_bits(stripe.outstanding));
+  }
+  stripes_.set_timer(stripe_id, due_time);
+  return true;
+}
+
+void LossRecovery::suspect_members(const Context& context, std::uint32_t stripe_id) {
+  stripes_[stripe_id].suspected = stripes_[stripe_id].outstanding;
+  const SentStripe& stripe = stripes_[stripe_id];
+  stripes_.set_timer(
+      stripe_id,
+      context.now + 2 * (context.health.get_min_rtt(*context.nic.profile) +
+                         context.health.find_excess_delay(
+                             context.nic, context.connection.paths,
+                             get_member_planes(stripe.planes, stripe.outstanding), stripe.label)));
+}
+
+MemberMask LossRecovery::declare_lost(const Context& context, std::uint32_t stripe_id) {
+  const SentStripe& stripe = stripes_[stripe_id];
+  const MemberMask members = stripe.outstanding;
+  // An observation counts one packet on each of its planes.
+  for (auto count = stripe.has_shared_plane ? count_bits(members) : 1; count != 0; --count) {
+    context.nic.record_route_observation({context.connection.paths.peer, stripe.get_planes(members),
+                                          stripe.label, RouteObservation::Kind::kLost});
+  }
+  mark_lost(context, stripe_id, members);
+  return members;
 }
 
 void LossRecovery::resolve_members(SendConnection& connection, SentStripe& stripe,

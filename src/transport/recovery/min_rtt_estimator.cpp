@@ -35,7 +35,7 @@ void MinRttEstimator::start_measurement(NicContext& nic, PeerRtt& peer, const Sa
   const bool is_first_sample = probe_interval_ == 0;
   samples_until_probe_ = probe_interval_ =
       std::clamp(2 * probe_interval_, kMinProbeInterval, kMaxProbeInterval);
-  if (!profile.has_control_priority || std::abs(sample.rtt - min_rtt) <= tolerance) {
+  if (!profile.is_fabric() || std::abs(sample.rtt - min_rtt) <= tolerance) {
     return;
   }
   // Until the reply, the NIC's first sample is the best estimate. So is one that refutes it.

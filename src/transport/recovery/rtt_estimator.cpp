@@ -29,12 +29,12 @@ RttEstimator::RttEstimator(const Profile& profile)
     : ack_margin_(profile.ack_delay + profile.reorder_margin / 2),
       peak_rtt_(compute_initial_peak_rtt(profile)),
       // Only a source route makes the members of a stripe meet the same traffic.
-      peak_skew_(profile.config.path_label == PathLabel::kEntropy && profile.has_bounded_delay
+      peak_skew_(profile.config.path_label == PathLabel::kEntropy && profile.is_fabric()
                      ? compute_initial_queueing_delay(profile) / 2
                      : 0),
-      max_skew_step_(profile.weighs_delays ? compute_initial_queueing_delay(profile) / 2
-                                           : convert_to_float(kNever)),
-      is_unmeasured_(!profile.has_bounded_delay) {
+      max_skew_step_(profile.paths.weighs_delays ? compute_initial_queueing_delay(profile) / 2
+                                                 : convert_to_float(kNever)),
+      is_unmeasured_(!profile.is_fabric()) {
   // The first answer of a host can take long: it may be meeting thousands of senders.
   if (is_unmeasured_) {
     peak_rtt_ = convert_to_float(std::min(2 * profile.loss_deadline, profile.config.timeout / 16));
@@ -48,7 +48,7 @@ void RttEstimator::revalidate_peak(const Profile& profile, Picoseconds send_time
   if (indicates_fault(profile, now - send_time)) [[unlikely]] {
     last_delay_time_ = now;
   }
-  if (indicates_fault(profile, convert_to_duration(peak_rtt_)) && profile.has_bounded_delay &&
+  if (indicates_fault(profile, convert_to_duration(peak_rtt_)) && profile.is_fabric() &&
       std::max(idle_time, now - last_delay_time_) > 2 * get_loss_timeout(profile)) [[unlikely]] {
     suspended_peak_rtt_ = std::exchange(peak_rtt_, compute_initial_peak_rtt(profile));
   }

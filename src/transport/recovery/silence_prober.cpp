@@ -11,41 +11,14 @@ namespace {
 
 // Probes in one timeout at least, for a path that loses most of them.
 constexpr std::int64_t kMinProbeCount = 128;
-constexpr std::int64_t kMinHostProbeCount = 16;
+
 constexpr std::int64_t kMinAttemptCount = 32;
-constexpr std::int64_t kHeaderSlotsPerProbe = 32;
+
 constexpr std::int64_t kDrainRoundTripCount = 4;
 // A NIC with more silent connections spends no extra probes or replies on one of them.
 constexpr std::size_t kFewSilentCount = 16;
 // Each allows about 64 data probes.
 constexpr std::int64_t kMaxFastProbeRenewalCount = 128;
-
-// Probes that saturate a link displace their own replies. Those of a NIC's `silent_count`
-// connections therefore take a small part of its share of the uplinks, which may be degraded.
-// The few with little `remaining_time` until their timeout exceed that part.
-Picoseconds compute_min_probe_interval(const Profile& profile, std::size_t silent_count,
-                                       Picoseconds remaining_time) {
-  constexpr std::int64_t kMinRemainingProbeCount = 14;
-  const Picoseconds header_slot_time =
-      profile.slot_time / (profile.packet_time / profile.header_time);
-  // On long links a timeout has too few round trips, so the probes do not wait for each other's
-  // replies.
-  const Picoseconds serialization_time = 4 * (profile.packet_time + profile.header_time);
-  const Picoseconds reply_time =
-      profile.has_bounded_delay
-          ? std::min(profile.round_trip,
-                     serialization_time + profile.config.timeout / kMinProbeCount)
-          : profile.probe_interval / 4;
-  return std::max(reply_time, std::min(kHeaderSlotsPerProbe * header_slot_time *
-                                           static_cast<std::int64_t>(silent_count),
-                                       remaining_time / kMinRemainingProbeCount));
-}
-
-// From then on a host spends a system call for each plane, rather than miss the only one that
-// works.
-bool is_near_timeout(const Profile& profile, const ConnectionLiveness& liveness, Picoseconds now) {
-  return liveness.get_stall_time(now) > profile.config.timeout * 2 / 3;
-}
 
 // The time without progress that fails a connection, even if the peer answers. A packet can be
 // queued for a loss deadline, so it allows for an outage and for many attempts of that length.
@@ -55,15 +28,7 @@ Picoseconds compute_progress_timeout(const Profile& profile) {
   };
   const Picoseconds timeout = profile.config.timeout;
   return std::max(multiply(timeout, profile.stall_timeout_count),
-                  profile.has_bounded_delay
-                      ? timeout + multiply(profile.loss_deadline, kMinAttemptCount)
-                      : timeout);
-}
-
-// Uniform between a half and one and a half of `mean_interval`.
-Picoseconds draw_interval(NicContext& nic, Picoseconds mean_interval) {
-  constexpr std::uint32_t kStepCount = 256;
-  return mean_interval / 2 + mean_interval / kStepCount * nic.draw_below(kStepCount);
+                  timeout + multiply(profile.loss_deadline, kMinAttemptCount));
 }
 
 // Returns `probe_time`, or an earlier time in `pause` if the probe would miss that. The interval of
@@ -113,9 +78,9 @@ Picoseconds SilenceProber::get_deadline(const Profile& profile, const Connection
                                         std::uint32_t connection_index, Picoseconds now) const {
   const Picoseconds first_probe_time = std::min(silences_[connection_index].first_probe_time, now);
   const bool is_start_uncertain =
-      profile.has_bounded_delay &&
+
       first_probe_time - liveness.last_answer_time >
-          std::min(2 * profile.timeout_threshold, profile.config.timeout / 4);
+      std::min(2 * profile.timeout_threshold, profile.config.timeout / 4);
   return profile.config.timeout + (is_start_uncertain ? first_probe_time + profile.probe_interval
                                                       : liveness.last_answer_time);
 }
@@ -142,7 +107,7 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
     probe_loss_end_time_ = now + 2 * profile.config.timeout;
     // One packet can need many such replies, and a backoff would grow exponentially in their count.
     // Those probes cause further replies, so a limit ends them if the data can never arrive.
-    if (timers_.get_size() <= kFewSilentCount &&
+    if (timers_.get_count() <= kFewSilentCount &&
         silence.fast_probe_renewal_count < kMaxFastProbeRenewalCount) {
       ++silence.fast_probe_renewal_count;
       liveness.fast_probe_count = ConnectionLiveness::kFastProbeCount;
@@ -165,21 +130,17 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
 std::uint8_t SilenceProber::draw_reply_flags(NicContext& nic, const ConnectionLiveness& liveness,
                                              std::uint32_t connection_index,
                                              Picoseconds now) const {
-  const Profile& profile = *nic.profile;
-  if (!profile.has_control_priority) {
-    return HeaderFlags::kRequestsCopies;  // One copy, in case no plane works in both directions.
-  }
   const Silence& silence = silences_[connection_index];
   // Among many silent connections a part of the probes asks for copies, since each port may work in
   // only one direction.
   constexpr std::uint32_t kProbesPerRequest = 8;
-  const bool has_few_silent = timers_.get_size() <= kFewSilentCount;
+  const bool has_few_silent = timers_.get_count() <= kFewSilentCount;
   if (silence.unanswered_count <= (now < probe_loss_end_time_ ? 0 : kMinProbeCount / 16) ||
       (!has_few_silent && nic.draw_below(kProbesPerRequest) != 0)) {
     return 0;
   }
   // The copies would lengthen a queue, so the latest reply must have met none.
-  const bool has_queue = silence.has_queue(profile, liveness, now);
+  const bool has_queue = silence.has_queue(*nic.profile, liveness, now);
   return static_cast<std::uint8_t>((has_few_silent ? HeaderFlags::kRequestsHeldReply : 0) |
                                    (has_queue ? 0 : HeaderFlags::kRequestsCopies));
 }
@@ -200,7 +161,7 @@ bool SilenceProber::admit_urgent_probe(const Profile& profile, const ConnectionL
 // forever.
 bool SilenceProber::admit_triggered_probe(std::uint32_t connection_index) {
   Silence& silence = silences_[connection_index];
-  return timers_.get_size() <= kFewSilentCount && silence.unanswered_count > kMinProbeCount / 16 &&
+  return timers_.get_count() <= kFewSilentCount && silence.unanswered_count > kMinProbeCount / 16 &&
          silence.triggered_count++ == 0;
 }
 
@@ -222,15 +183,13 @@ bool SilenceProber::has_progress_timeout(const Profile& profile, const Connectio
                                          Picoseconds now) const {
   // The queue of a degraded link can hold a packet for many timeouts.
   constexpr std::int64_t kMinLossTimeoutCount = 8;
-  if (profile.has_bounded_delay &&
-      liveness.get_stall_time(now) / kMinLossTimeoutCount < loss_timeout) {
+  if (liveness.get_stall_time(now) / kMinLossTimeoutCount < loss_timeout) {
     return false;
   }
   return compute_progress_allowance(profile, liveness, connection_index, now).count() == 0;
 }
 
-// The interval is random, so that it cannot lock on to a flapping link. It shrinks again before the
-// timeout, so that a peer that is back by then is heard.
+// The interval shrinks again before the timeout, so that a peer that is back by then is heard.
 Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLiveness& liveness,
                                            std::uint32_t connection_index, Picoseconds now) const {
   const Profile& profile = *nic.profile;
@@ -245,30 +204,29 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
     constexpr std::int64_t kHeaderSlotsPerExtraProbe = 256;
     const Picoseconds probing_time = std::min(
         remaining_time, compute_progress_allowance(profile, liveness, connection_index, now));
-    const auto silent_count = static_cast<std::int64_t>(timers_.get_size() + 1);
+    const auto silent_count = static_cast<std::int64_t>(timers_.get_count() + 1);
     max_interval = std::min(
         max_interval, std::max(probing_time / kMinProbeCount,
                                kHeaderSlotsPerExtraProbe * profile.header_time * silent_count));
   }
-  // A host spends a system call on each probe, and thousands of senders may be waiting for it.
-  const Picoseconds bounded_backoff =
-      profile.has_control_priority
-          ? std::min(backoff, max_interval)
-          : std::min((now - liveness.last_answer_time) / 2, timeout / kMinHostProbeCount);
   // On a degraded link the probes of many senders can be the queue that delays their replies.
   // If data has passed since the latest reply, that may have taken only one slow route.
   const Silence& silence = silences_[connection_index];
   const Picoseconds queueing_delay = std::min(
       silence.estimate_queueing_delay(profile, liveness, now),
       liveness.last_progress_time > silence.reply_time ? liveness.get_stall_time(now) : kNever);
+  // On long links a timeout has too few round trips, so the probes do not wait for each other's
+  // replies.
+  const Picoseconds reply_time =
+      std::min(profile.round_trip,
+               4 * (profile.packet_time + profile.header_time) + timeout / kMinProbeCount);
   const Picoseconds interval =
-      std::max({std::min(bounded_backoff, remaining_time / 2),
-                std::min(2 * queueing_delay, remaining_time / 4),
-                compute_min_probe_interval(profile, timers_.get_size() + 1, remaining_time)});
-  const Picoseconds probe_time =
-      now + std::min(draw_interval(nic, std::min(interval, profile.max_backoff)), remaining_time);
-  if (!profile.has_control_priority || silence.first_probe_time != kNever ||
-      now < probe_loss_end_time_ || liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
+      std::max({std::min({backoff, max_interval, remaining_time / 2}),
+                std::min(2 * queueing_delay, remaining_time / 4), reply_time,
+                timers_.compute_min_interval(profile, remaining_time)});
+  const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
+  if (silence.first_probe_time != kNever || now < probe_loss_end_time_ ||
+      liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
     return probe_time;
   }
   // The peer answers but receives no data. kMinProbeCount probes from each of many senders
@@ -280,24 +238,13 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
 
 // If many peers are silent and none has returned lately, they likely share one fault. Their probes
 // then cover the planes together, and the first reply widens them again.
-std::uint32_t SilenceProber::count_probe_planes(const Profile& profile,
-                                                const ConnectionLiveness& liveness,
+std::uint32_t SilenceProber::count_probe_planes(const ConnectionLiveness& liveness,
                                                 Picoseconds now) const {
-  if (!profile.has_control_priority) {
-    return is_near_timeout(profile, liveness, now) ? kMaxStripeSize : 2;
-  }
   if (now - silence_end_time_ < 2 * liveness.get_backoff(now)) {
     return kMaxStripeSize;
   }
-  const auto silent_count = static_cast<std::uint32_t>(timers_.get_size());
+  const auto silent_count = static_cast<std::uint32_t>(timers_.get_count());
   return std::clamp(2 * kMaxStripeSize / std::max(silent_count, 1U), 2U, kMaxStripeSize);
-}
-
-PlaneMask SilenceProber::select_extra_planes(NicContext& nic, const ConnectionLiveness& liveness,
-                                             Picoseconds now) {
-  const PlaneMask planes = select_nonempty(nic.up_planes, nic.location.plane_mask);
-  return is_near_timeout(*nic.profile, liveness, now) ? planes
-                                                      : PlaneMask{1} << nic.draw_plane(planes);
 }
 
 void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,
@@ -309,68 +256,64 @@ void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,
     silence.first_probe_time = kNever;
     silence.unanswered_count = silence.staggered_count = 0;
   }
-  liveness.state = ConnectionLiveness::State::kSilent;
-  if (!liveness.has_probe_timer) {
-    liveness.has_probe_timer = true;
-    const bool is_first_attempt = liveness.get_stall_time(now) <= 2 * nic.profile->loss_deadline;
-    timers_.push(
-        is_first_attempt
-            ? now
-            : include_pause(nic, pause, draw_probe_time(nic, liveness, connection_index, now), now),
-        connection_index);
-  }
+  timers_.begin_silence(*nic.profile, liveness, connection_index, now, [&] {
+    return include_pause(nic, pause, draw_probe_time(nic, liveness, connection_index, now), now);
+  });
 }
 
-SilenceProber::Outcome SilenceProber::handle_timeout(NicContext& nic, SendConnection& connection,
-                                                     std::uint32_t connection_index,
-                                                     Picoseconds loss_timeout, Picoseconds now,
-                                                     const DataPause& pause) {
-  using State = ConnectionLiveness::State;
-  ConnectionLiveness& liveness = connection.liveness;
-  // Data that was to replace a probe can wait for its turn at a busy NIC until the timeout.
-  if (liveness.state == State::kDataProbe && connection.flight.packet_count == 0) {
-    liveness.state = State::kSilent;
-  }
-  if (connection.writes.is_empty()) {
-    liveness.state = State::kActive;
-  }
-  const Picoseconds silent_time = now - liveness.last_answer_time;
-  if (!liveness.is_silent() || now >= get_deadline(*nic.profile, liveness, connection_index, now)) {
-    liveness.has_probe_timer = false;
-    silences_[connection_index].staggered_count = 0;
+ProbeDecision SilenceProber::handle_timeout(NicContext& nic, SendConnection& connection,
+                                            std::uint32_t connection_index,
+                                            Picoseconds loss_timeout, Picoseconds now,
+                                            const DataPause& pause) {
+  const Profile& profile = *nic.profile;
+  const ConnectionLiveness& liveness = connection.liveness;
+  Silence& silence = silences_[connection_index];
+  if (!ProbeTimers::continue_silence(
+          connection, now >= get_deadline(profile, liveness, connection_index, now))) {
+    silence.staggered_count = 0;
     if (liveness.is_silent()) {
-      return Outcome::kTimeout;
+      return {ProbeDecision::Action::kTimeout};
     }
     // Late ACKs can end each silence before its first probe, and only a reply reports congestion.
-    const bool needs_reply =
-        nic.profile->has_bounded_delay && connection.writes.has_unacknowledged_packets() &&
-        compute_progress_allowance(*nic.profile, liveness, connection_index, now) <
-            compute_progress_timeout(*nic.profile) / 2;
-    return needs_reply ? Outcome::kProbe : Outcome::kNone;
+    const bool needs_reply = connection.writes.has_unacknowledged_packets() &&
+                             compute_progress_allowance(profile, liveness, connection_index, now) <
+                                 compute_progress_timeout(profile) / 2;
+    return needs_reply ? describe_probe(nic, connection, connection_index, false, now)
+                       : ProbeDecision{};
   }
-  if (Silence& silence = silences_[connection_index]; silence.staggered_count != 0) {
-    timers_.push(now + (silence.interval_end_time - now) / silence.staggered_count--,
-                 connection_index);
-    return Outcome::kStaggeredProbe;
+  if (silence.staggered_count != 0) {
+    timers_.set_timer(connection_index,
+                      now + (silence.interval_end_time - now) / silence.staggered_count--);
+    ProbeDecision decision = describe_probe(nic, connection, connection_index, true, now);
+    decision.action = ProbeDecision::Action::kStaggeredProbe;
+    return decision;
   }
-  // Data that always follows a probe's reply can always miss the up time of a flapping link. So if
-  // the path flaps, or the peer has answered for most of the stall, the data is sometimes the
-  // probe. No probe is sent until its loss timeout, so half of the timeout is left to probes.
-  constexpr std::uint32_t kProbesPerDataProbe = 4;
-  const bool may_flap =
-      liveness.is_flapping() || (connection.paths.has_verified_route &&
-                                 silent_time < liveness.get_stall_time(liveness.last_answer_time));
-  if (liveness.is_flapping()) {
-    --liveness.fast_probe_count;
-  }
-  if (may_flap && silent_time + loss_timeout <= nic.profile->config.timeout / 2 &&
-      nic.draw_below(kProbesPerDataProbe) == 0) {
-    liveness.state = State::kDataProbe;
-    timers_.push(now + loss_timeout, connection_index);
-    return Outcome::kDataProbe;
+  if (timers_.try_data_probe(nic, connection, connection_index, loss_timeout, now)) {
+    return {ProbeDecision::Action::kDataProbe};
   }
   begin_probe_interval(nic, liveness, connection_index, now, pause);
-  return Outcome::kProbe;
+  return describe_probe(nic, connection, connection_index, silence.staggered_count != 0, now);
+}
+
+ProbeDecision SilenceProber::describe_probe(NicContext& nic, SendConnection& connection,
+                                            std::uint32_t connection_index, bool is_staggered,
+                                            Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const ConnectionLiveness& liveness = connection.liveness;
+  const bool has_priority = connection.admit_priority_request(profile, now);
+  const bool is_urgent =
+      !has_priority && admit_urgent_probe(profile, liveness, connection_index, now);
+  std::uint8_t reply_flags = draw_reply_flags(nic, liveness, connection_index, now);
+  if (is_urgent) {
+    reply_flags &= HeaderFlags::kRequestsHeldReply;  // Copies would have its priority.
+  }
+  return {.action = ProbeDecision::Action::kProbe,
+          .plane_count = is_staggered || is_urgent ? 1 : count_probe_planes(liveness, now),
+          // A link that is signalled down may still transmit, and a copy of the reply returns on
+          // another.
+          .uses_down_planes = (reply_flags & HeaderFlags::kRequestsCopies) != 0,
+          .flags = has_priority || is_urgent ? std::uint8_t{0} : HeaderFlags::kHasLowPriority,
+          .reply_flags = reply_flags};
 }
 
 void SilenceProber::begin_probe_interval(NicContext& nic, const ConnectionLiveness& liveness,
@@ -391,17 +334,18 @@ void SilenceProber::begin_probe_interval(NicContext& nic, const ConnectionLivene
   // outage does not begin that. Probes under half a round trip apart are dense enough, and a NIC
   // with few ports would multiply their count.
   const Picoseconds interval = silence.interval_end_time - now;
-  const std::int64_t probe_count = count_probe_planes(profile, liveness, now);
-  const auto silent_count = static_cast<std::int64_t>(timers_.get_size() + 1);
+  const std::int64_t probe_count = count_probe_planes(liveness, now);
+  const auto silent_count = static_cast<std::int64_t>(timers_.get_count() + 1);
   const bool may_miss_up_time =
       now < probe_loss_end_time_ || now - silence.first_probe_time > profile.config.timeout / 16;
-  if (may_miss_up_time && profile.has_control_priority && !profile.has_scarce_control_buffer &&
+  if (may_miss_up_time && !profile.has_scarce_control_buffer &&
       silence.unanswered_count > kMinProbeCount / 16 && interval >= profile.round_trip / 2 &&
       !silence.has_queue(profile, liveness, now) &&
-      interval >= probe_count * silent_count * kHeaderSlotsPerProbe * profile.header_time) {
+      interval >=
+          probe_count * silent_count * ProbeTimers::kHeaderSlotsPerProbe * profile.header_time) {
     silence.staggered_count = probe_count - 1;
   }
-  timers_.push(now + interval / (silence.staggered_count + 1), connection_index);
+  timers_.set_timer(connection_index, now + interval / (silence.staggered_count + 1));
 }
 
 }  // namespace spray::transport

@@ -1,40 +1,21 @@
 #pragma once
 
-#include <optional>
-
 #include "transport/recovery/data_pause.hpp"
-#include "transport/send_connection.hpp"
+#include "transport/recovery/probe_timers.hpp"
 
 namespace spray::transport {
 
-// Probes the peers of one NIC that have stopped answering, until they answer or time out.
+// Probes the peers of one NIC on a fabric that have stopped answering, until they answer or time
+// out.
 class SilenceProber {
  public:
-  // The planes that a host adds to a repeated query, whatever their verdicts: with unbounded delay,
-  // a plane that answers late looks healthier than one that loses a few packets.
-  [[nodiscard]] static PlaneMask select_extra_planes(NicContext& nic,
-                                                     const ConnectionLiveness& liveness,
-                                                     Picoseconds now);
-
-  enum class Outcome : std::uint8_t {
-    kNone,            // The connection is active again, or has no write.
-    kProbe,           // A probe is due.
-    kStaggeredProbe,  // The latest probe is due on its next plane.
-    kDataProbe,       // The connection may send data in the place of a probe.
-    kTimeout,
-  };
-
   void begin_silence(NicContext& nic, ConnectionLiveness& liveness, std::uint32_t connection_index,
                      Picoseconds now, const DataPause& pause = {});
   // A silent peer has answered.
   void end_silence(Picoseconds now) { silence_end_time_ = now; }
-  // Takes any probe reply of the connection's peer on a fabric.
+  // Takes any probe reply of the connection's peer.
   void record_reply(const Profile& profile, const PacketHeader& header,
                     ConnectionLiveness& liveness, std::uint32_t connection_index, Picoseconds now);
-  // The HeaderFlags with which the connection's next probe asks for more than one reply.
-  [[nodiscard]] std::uint8_t draw_reply_flags(NicContext& nic, const ConnectionLiveness& liveness,
-                                              std::uint32_t connection_index,
-                                              Picoseconds now) const;
   // Whether the connection fails for lack of progress, even if its peer answers.
   [[nodiscard]] bool has_progress_timeout(const Profile& profile,
                                           const ConnectionLiveness& liveness,
@@ -44,30 +25,13 @@ class SilenceProber {
   // Whether some peer has left probes unanswered for several round trips, after `time`.
   [[nodiscard]] bool has_outage_since(Picoseconds time) const { return last_outage_time_ > time; }
 
-  [[nodiscard]] Picoseconds get_next_deadline() const {
-    return timers_.is_empty() ? kNever : timers_.get_top().key;
-  }
-  // Returns the index of a connection for which handle_timeout must be called.
-  [[nodiscard]] std::optional<std::uint32_t> poll_expired_connection(Picoseconds now) {
-    return get_next_deadline() <= now ? std::optional(timers_.pop().index) : std::nullopt;
-  }
-  [[nodiscard]] Outcome handle_timeout(NicContext& nic, SendConnection& connection,
-                                       std::uint32_t connection_index, Picoseconds loss_timeout,
-                                       Picoseconds now, const DataPause& pause = {});
+  [[nodiscard]] ProbeTimers& get_timers() { return timers_; }
+  [[nodiscard]] ProbeDecision handle_timeout(NicContext& nic, SendConnection& connection,
+                                             std::uint32_t connection_index,
+                                             Picoseconds loss_timeout, Picoseconds now,
+                                             const DataPause& pause = {});
   // The peer of a silent connection has sent a probe. Returns whether to probe it at once.
   [[nodiscard]] bool admit_triggered_probe(std::uint32_t connection_index);
-  // Returns whether the next probe takes the control class, on one plane, because those of low
-  // priority may all be queued or dropped.
-  [[nodiscard]] bool admit_urgent_probe(const Profile& profile, const ConnectionLiveness& liveness,
-                                        std::uint32_t connection_index, Picoseconds now);
-  // Whether the probe that is due takes one plane now, and the others later in its interval.
-  [[nodiscard]] bool is_staggered(std::uint32_t connection_index) const {
-    return silences_[connection_index].staggered_count != 0;
-  }
-  // The planes on which the next probe goes out.
-  [[nodiscard]] std::uint32_t count_probe_planes(const Profile& profile,
-                                                 const ConnectionLiveness& liveness,
-                                                 Picoseconds now) const;
 
   [[nodiscard]] std::size_t get_memory_size() const {
     return timers_.get_memory_size() + silences_.get_memory_size();
@@ -108,6 +72,21 @@ class SilenceProber {
                                  Picoseconds now) const;
   };
 
+  // `is_staggered`: the probe takes one plane now, and the others later in its interval.
+  [[nodiscard]] ProbeDecision describe_probe(NicContext& nic, SendConnection& connection,
+                                             std::uint32_t connection_index, bool is_staggered,
+                                             Picoseconds now);
+  // The HeaderFlags with which the connection's next probe asks for more than one reply.
+  [[nodiscard]] std::uint8_t draw_reply_flags(NicContext& nic, const ConnectionLiveness& liveness,
+                                              std::uint32_t connection_index,
+                                              Picoseconds now) const;
+  // Returns whether the next probe takes the control class, on one plane, because those of low
+  // priority may all be queued or dropped.
+  [[nodiscard]] bool admit_urgent_probe(const Profile& profile, const ConnectionLiveness& liveness,
+                                        std::uint32_t connection_index, Picoseconds now);
+  // The planes on which the next probe goes out.
+  [[nodiscard]] std::uint32_t count_probe_planes(const ConnectionLiveness& liveness,
+                                                 Picoseconds now) const;
   [[nodiscard]] Picoseconds compute_progress_allowance(const Profile& profile,
                                                        const ConnectionLiveness& liveness,
                                                        std::uint32_t connection_index,
@@ -120,7 +99,7 @@ class SilenceProber {
   [[nodiscard]] Picoseconds draw_probe_time(NicContext& nic, const ConnectionLiveness& liveness,
                                             std::uint32_t connection_index, Picoseconds now) const;
 
-  IndexHeap<Picoseconds> timers_;
+  ProbeTimers timers_;
   FlatArray<Silence> silences_;  // By connection.
   Picoseconds silence_end_time_{0};
   Picoseconds last_outage_time_{0};

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "transport/congestion_feedback.hpp"
-#include "transport/profile.hpp"
+#include "transport/congestion/controller_base.hpp"
 
 namespace spray::transport {
 
@@ -71,6 +70,21 @@ class HostWindow {
   std::uint32_t sample_count_ = 0;
   std::uint32_t lost_count_ = 0;
   std::uint32_t marked_count_ = 0;
+};
+
+// The congestion control of a host network.
+class HostController : public WindowController<HostWindow> {
+ public:
+  [[nodiscard]] static bool is_selected(const Profile& profile) { return !profile.is_fabric(); }
+
+  void record_late_arrivals(std::uint32_t index, std::uint32_t packet_count) {
+    get_state(index).record_late_arrivals(packet_count);
+  }
+  [[nodiscard]] CongestionStatus get_status(const Profile& /*profile*/, std::uint32_t index,
+                                            std::uint32_t /*in_flight_count*/,
+                                            Picoseconds /*send_time*/) const {
+    return {.min_query_interval = get_state(index).get_min_query_interval()};
+  }
 };
 
 }  // namespace spray::transport

@@ -1,4 +1,4 @@
-#include "transport/path/label_balancer.hpp"
+#include "transport/path/entropy_policy.hpp"
 
 #include <cmath>
 
@@ -6,7 +6,7 @@
 
 namespace spray::transport {
 
-void LabelBalancer::add_connection(NicContext& nic) {
+void EntropyPolicy::add_connection(NicContext& nic) {
   if (connections_.empty()) {
     plane_count_ = nic.profile->plane_count;
     change_credit_ = nic.draw_fraction();
@@ -17,7 +17,7 @@ void LabelBalancer::add_connection(NicContext& nic) {
   }
 }
 
-MemberLabels& LabelBalancer::open_member_labels(std::uint32_t stripe_id) {
+MemberLabels& EntropyPolicy::open_member_labels(std::uint32_t stripe_id) {
   if (stripe_id >= sent_labels_.size()) {
     sent_labels_.resize(stripe_id + 1);
   }
@@ -27,7 +27,7 @@ MemberLabels& LabelBalancer::open_member_labels(std::uint32_t stripe_id) {
 
 // Takes over a table that has been unused for a loss deadline, so the tables' memory depends on the
 // NIC's packet rate and not on its connection count.
-std::uint32_t LabelBalancer::allocate_table(const Profile& profile, std::uint32_t connection_index,
+std::uint32_t EntropyPolicy::allocate_table(const Profile& profile, std::uint32_t connection_index,
                                             Picoseconds now) {
   const auto oldest = std::ranges::min_element(tables_, {}, &Table::last_use_time);
   auto index = static_cast<std::uint32_t>(oldest - tables_.begin());
@@ -44,15 +44,27 @@ std::uint32_t LabelBalancer::allocate_table(const Profile& profile, std::uint32_
   return index;
 }
 
-std::uint32_t LabelBalancer::get_ack_label(std::uint32_t connection_index,
-                                           std::uint32_t random_label) const {
-  const std::uint32_t table_index = connections_[connection_index].table_index;
-  return table_index == kNoIndex || tables_[table_index].ack_labels.is_empty()
-             ? random_label
-             : tables_[table_index].ack_labels[0];
+Route EntropyPolicy::select_route(NicContext& nic, const PathHealth& health,
+                                  SendConnection& connection, const RouteRequest& request) const {
+  Route route = PathPolicyBase::select_route(nic, health, connection, request);
+  const std::uint32_t table_index = connections_[request.connection_index].table_index;
+  if (table_index != kNoIndex && !tables_[table_index].ack_labels.is_empty()) {
+    route.label = tables_[table_index].ack_labels[0];
+  }
+  return route;
 }
 
-void LabelBalancer::assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id,
+void EntropyPolicy::record_stripe(NicContext& nic, const SendConnection& connection,
+                                  std::uint32_t stripe_id, const SentStripe& stripe) {
+  if (connection.paths.has_verified_route || connection.paths.leaf == nic.location.leaf) {
+    open_member_labels(stripe_id).fill(stripe.label);
+  } else {
+    assign_labels(nic, connection.paths.peer, stripe_id, stripe,
+                  connection.liveness.has_recent_progress(*nic.profile, stripe.send_time));
+  }
+}
+
+void EntropyPolicy::assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id,
                                   const SentStripe& stripe, bool has_progress) {
   // Stripe intervals, in units of Profile::single_label_interval, below which a connection gets a
   // table and continues to use it.
@@ -103,7 +115,16 @@ void LabelBalancer::assign_labels(NicContext& nic, NicId peer, std::uint32_t str
   });
 }
 
-void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
+void EntropyPolicy::record_report(NicContext& nic, const StripeReport& report) {
+  const auto& [stripe_id, stripe, header, outcomes, feedback] = report;
+  record_delays(nic, stripe_id, stripe,
+                {.arrived = outcomes.arrived,
+                 .trimmed = feedback.is_dropped_at_last_hop ? MemberMask{0} : outcomes.trimmed,
+                 .delays = extract_member_delays(*nic.profile, header, feedback.queueing_delay)});
+  replace_labels(nic, stripe_id, stripe, outcomes.corrupt);
+}
+
+void EntropyPolicy::record_delays(NicContext& nic, std::uint32_t stripe_id,
                                   const SentStripe& stripe, const Report& report) {
   if (stripe_id >= sent_labels_.size()) {
     return;
@@ -142,7 +163,7 @@ void LabelBalancer::record_report(NicContext& nic, std::uint32_t stripe_id,
 // If a link's labels are skipped once with a probability of its excess delay over the stripe
 // interval, that excess is gone. That is the proportional term of the controller, and a replacement
 // is its integral term.
-MemberMask LabelBalancer::update_single_labels(NicContext& nic, const SentStripe& stripe,
+MemberMask EntropyPolicy::update_single_labels(NicContext& nic, const SentStripe& stripe,
                                                const MemberLabels& labels, const Report& report) {
   constexpr float kProportionalGain = 1.5F;
   constexpr float kIntegralGain = 0.5F;
@@ -187,7 +208,7 @@ MemberMask LabelBalancer::update_single_labels(NicContext& nic, const SentStripe
   return other_members;
 }
 
-void LabelBalancer::replace_labels(NicContext& nic, std::uint32_t stripe_id,
+void EntropyPolicy::replace_labels(NicContext& nic, std::uint32_t stripe_id,
                                    const SentStripe& stripe, MemberMask members) {
   if (stripe_id >= sent_labels_.size()) {
     return;
@@ -204,14 +225,14 @@ void LabelBalancer::replace_labels(NicContext& nic, std::uint32_t stripe_id,
   });
 }
 
-void LabelBalancer::handle_probe_reply(std::uint32_t connection_index, std::uint32_t plane,
+void EntropyPolicy::handle_probe_reply(std::uint32_t connection_index, std::uint32_t plane,
                                        std::uint16_t label) {
-  if (!tables_.empty() && connections_[connection_index].table_index != kNoIndex) {
+  if (connections_[connection_index].table_index != kNoIndex) {
     tables_[connections_[connection_index].table_index].queues[plane].handle_probe_reply(label);
   }
 }
 
-std::size_t LabelBalancer::get_memory_size() const {
+std::size_t EntropyPolicy::get_memory_size() const {
   std::size_t size = connections_.get_memory_size() + single_labels_.get_memory_size() +
                      tables_.get_memory_size() + sent_labels_.get_memory_size();
   for (const Table& table : tables_) {

@@ -1,23 +1,24 @@
 #pragma once
 
 #include "base/prefetch.hpp"
-#include "transport/arrival_offsets.hpp"
 #include "transport/path/label_queue.hpp"
-#include "transport/recovery/sent_stripes.hpp"
+#include "transport/path/path_policy_base.hpp"
 
 namespace spray::transport {
 
-// Chooses the entropy label of each member of a data stripe, from the members' delays and losses.
-// Every connection has one label in each plane. One that sends several stripes in
-// Profile::single_label_interval borrows a table with a LabelQueue for each plane instead.
-class LabelBalancer {
+// `path_selection = "adaptive"` with entropy labels: each member of a data stripe has its own, from
+// the members' delays and losses. Every connection has one label in each plane. One that sends
+// several stripes in Profile::single_label_interval borrows a table with a LabelQueue for each
+// plane instead.
+class EntropyPolicy : public PathPolicyBase {
  public:
-  // What one ACK reports about the members of a stripe.
-  struct Report {
-    MemberMask arrived;
-    MemberMask trimmed;  // Before the last hop.
-    MemberDelays delays;
-  };
+  static constexpr PathTraits kTraits = {
+      .is_striped = true, .retires_planes = true, .weighs_delays = true, .has_member_labels = true};
+
+  [[nodiscard]] static bool is_selected(const Profile& profile) {
+    return profile.is_fabric() && profile.config.path_selection == PathSelection::kAdaptive &&
+           profile.config.path_label == PathLabel::kEntropy;
+  }
 
   // Of a connection without a table.
   [[nodiscard]] static std::size_t get_connection_size(const Profile& profile) {
@@ -25,37 +26,30 @@ class LabelBalancer {
   }
   void add_connection(NicContext& nic);
 
-  // The label of the connection's next stripe, which routes only its ACK.
-  [[nodiscard]] std::uint32_t get_ack_label(std::uint32_t connection_index,
-                                            std::uint32_t random_label) const;
-  // Sets the member labels of `stripe`, which is about to be sent to `peer`. Without
-  // `has_progress`, the probes of retired labels have low priority.
-  [[gnu::noinline]] void assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id,
-                                       const SentStripe& stripe, bool has_progress);
-  // The same, with `stripe.label` for every member.
-  void assign_stripe_label(std::uint32_t stripe_id, const SentStripe& stripe) {
-    open_member_labels(stripe_id).fill(stripe.label);
-  }
-  // Of the latest assignment.
+  // The label of the route is only that of the stripe's ACK.
+  [[nodiscard]] Route select_route(NicContext& nic, const PathHealth& health,
+                                   SendConnection& connection, const RouteRequest& request) const;
+  // Sets the member labels.
+  void record_stripe(NicContext& nic, const SendConnection& connection, std::uint32_t stripe_id,
+                     const SentStripe& stripe);
+  // Of the latest stripe.
   [[nodiscard]] const MemberLabels& get_member_labels() const {
     return sent_labels_[latest_stripe_id_];
   }
 
-  void record_report(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
-                     const Report& report);
-  // `members` were lost or corrupted. Does nothing if `stripe_id` never had labels assigned.
-  void replace_labels(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
-                      MemberMask members);
+  void record_report(NicContext& nic, const StripeReport& report);
+  void record_loss(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
+                   MemberMask members, bool /*is_route_loss*/, Picoseconds /*now*/) {
+    replace_labels(nic, stripe_id, stripe, members);
+  }
   void handle_probe_reply(std::uint32_t connection_index, std::uint32_t plane, std::uint16_t label);
 
   void prefetch_connection(std::uint32_t connection_index) const {
-    if (plane_count_ != 0) {
-      prefetch_object(connections_[connection_index]);
-      prefetch_object(single_labels_[std::size_t{connection_index} * plane_count_]);
-    }
+    prefetch_object(connections_[connection_index]);
+    prefetch_object(single_labels_[std::size_t{connection_index} * plane_count_]);
   }
   void prefetch_stripe(std::uint32_t stripe_id) const {
-    if (plane_count_ != 0 && stripe_id < sent_labels_.size()) {
+    if (stripe_id < sent_labels_.size()) {
       prefetch_object(sent_labels_[stripe_id]);
     }
   }
@@ -69,6 +63,12 @@ class LabelBalancer {
   }
 
  private:
+  struct Report {
+    MemberMask arrived;
+    MemberMask trimmed;  // Before the last hop.
+    MemberDelays delays;
+  };
+
   struct Connection {
     Picoseconds last_send_time = kNever;
     float stripe_interval = 0;  // A decaying maximum, in picoseconds; 0 until the second stripe.
@@ -90,6 +90,14 @@ class LabelBalancer {
     }
   };
 
+  // Without `has_progress`, the probes of retired labels have low priority.
+  void assign_labels(NicContext& nic, NicId peer, std::uint32_t stripe_id, const SentStripe& stripe,
+                     bool has_progress);
+  void record_delays(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
+                     const Report& report);
+  // `members` were lost or corrupted. Does nothing if `stripe_id` never had labels assigned.
+  void replace_labels(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
+                      MemberMask members);
   std::uint32_t allocate_table(const Profile& profile, std::uint32_t connection_index,
                                Picoseconds now);
   // Returns the reported members whose label is not the connection's single label.

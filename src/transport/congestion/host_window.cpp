@@ -1,4 +1,4 @@
-#include "transport/host_window.hpp"
+#include "transport/congestion/host_window.hpp"
 
 #include <algorithm>
 #include <limits>

@@ -1,4 +1,6 @@
-#include "transport/path_selector.hpp"
+#include "transport/path/source_route_policy.hpp"
+
+#include "transport/scheduling/latin_square.hpp"
 
 namespace spray::transport {
 
@@ -9,72 +11,70 @@ namespace {
 // cycle: a fixed one would resonate with the period of its peer order. A paced NIC keeps no slots,
 // and steps once a stripe. The time that ACKs took does not count: a NIC would skip a spine for it,
 // and the skips of all NICs would drive each queue like random arrivals.
-std::uint32_t get_scheduled_spine(const NicContext& nic, const RouteRequest& request) {
+std::uint32_t get_scheduled_spine(const NicContext& nic, const RouteRequest& request,
+                                  Picoseconds start_time) {
   const Profile& profile = *nic.profile;
   const auto slot = profile.paces_uplinks
                         ? request.paced_stripe_count
-                        : static_cast<std::uint64_t>(
-                              (request.ready.latest_start_time - nic.ports.get_control_time()) /
-                              profile.slot_time);
+                        : static_cast<std::uint64_t>((start_time - nic.ports.get_control_time()) /
+                                                     profile.slot_time);
   const std::uint64_t cycle = slot / profile.label_count;
   const std::uint32_t offset = reduce_to_range(
-      hash_values(profile.seed + nic.location.leaf, request.has_other_peers ? cycle : 0),
+      hash_values(profile.seed + nic.location.leaf, request.peer_count > 1 ? cycle : 0),
       profile.label_count);
   const auto position = static_cast<std::uint32_t>(slot - cycle * profile.label_count);
   return (nic.location.port * profile.port_stride + position + offset) % profile.label_count;
 }
 
+// The ports of the next stripe of a NIC with more ready ports than a stripe has members. A port
+// that changes its stripe repeats and skips spines, so the planes rotate only if they are idle or
+// shared. A peer would otherwise always get the same ones.
+[[gnu::noinline]] PortPacer::ReadyPorts select_stripe_ports(const NicContext& nic,
+                                                            SendConnection& connection,
+                                                            const RouteRequest& request) {
+  // A port that has never been used is idle, even at time 0.
+  const Picoseconds idle_time = nic.ports.find_earliest_idle_time(request.ready.planes);
+  if (request.peer_count == 1 && idle_time.count() != 0 &&
+      idle_time + nic.profile->packet_time / 2 > request.now) {
+    connection.next_plane = 0;
+  }
+  // The spine follows the start time, which must be that of the stripe's own ports.
+  return nic.ports.find_ready_ports(
+      PortPacer::take_in_rotation(request.ready.planes, kMaxStripeSize, connection.next_plane),
+      request.now, nic.profile->loss_deadline);
+}
+
 }  // namespace
 
-Route PathSelector::select_route(NicContext& nic, const PathHealth& health, const PeerPaths& paths,
-                                 const RouteRequest& request) {
-  const PlaneMask ready_planes = request.ready.planes;
-  const Profile& profile = *nic.profile;
-  if (paths.has_verified_route) {
-    return {ready_planes, paths.verified_label};
-  }
-  if (profile.retires_links) {
-    return select_source_route(nic, health, paths, request);
-  }
-  if (profile.config.path_selection == PathSelection::kSinglePath) {
-    return get_single_route(nic, paths, ready_planes);
-  }
-  if (profile.recycles_labels) {
-    LabelCache& cache = caches_[request.connection_index];
-    if (const auto entry = cache.take_entry(ready_planes, cache.has_recent_loss(request.now))) {
-      return {entry->planes, entry->label};
-    }
-  }
-  return {ready_planes, nic.draw_below(profile.label_count)};
+SpineSequence SourceRoutePolicy::plan_write(const Profile& profile, const WriteRequest& request,
+                                            bool is_nic_idle) {
+  const SpineSequence spines = compute_latin_square(profile, request);
+  has_latin_square_ = (has_latin_square_ && !is_nic_idle) || spines.stride != 0;
+  return spines;
 }
 
-Route PathSelector::select_probe_route(NicContext& nic, const PeerPaths& paths,
-                                       std::uint32_t plane_count, std::uint8_t& next_plane,
-                                       bool uses_down_planes) {
-  const Profile& profile = *nic.profile;
-  const PlaneMask planes = select_nonempty(nic.up_planes, nic.location.plane_mask);
-  if (profile.config.path_selection == PathSelection::kSinglePath) {
-    return get_single_route(nic, paths, planes);
+// Beside a Latin square, or other peers of a paced NIC, the slots of a write are irregular. They
+// would load its receiver's links like a random choice, so it steps through the spines itself.
+void SourceRoutePolicy::record_route(const Profile& profile, const RouteRequest& request,
+                                     const Route& route) const {
+  if ((has_latin_square_ || (profile.paces_uplinks && request.peer_count > 1)) &&
+      request.spines != nullptr && request.spines->stride == 0) {
+    *request.spines = {.next = static_cast<std::uint16_t>(route.label), .stride = 1};
   }
-  return {PortPacer::take_in_rotation(uses_down_planes ? nic.location.plane_mask : planes,
-                                      plane_count, next_plane),
-          nic.draw_below(profile.label_count)};
 }
 
-Route PathSelector::get_single_route(const NicContext& nic, const PeerPaths& paths,
-                                     PlaneMask planes) {
+Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
+                                      SendConnection& connection, const RouteRequest& request) {
   const Profile& profile = *nic.profile;
-  const std::uint64_t hash = hash_values(profile.seed, nic.id, paths.peer);
-  const std::uint32_t plane = find_next_plane(planes, reduce_to_range(hash, profile.plane_count));
-  return {PlaneMask{1} << plane, reduce_to_range(mix_bits(hash), profile.label_count)};
-}
-
-Route PathSelector::select_source_route(NicContext& nic, const PathHealth& health,
-                                        const PeerPaths& paths, const RouteRequest& request) {
-  const PlaneMask ready_planes = request.ready.planes;
-  const Profile& profile = *nic.profile;
+  const PeerPaths& paths = connection.paths;
+  const auto [ready_planes, start_time] = count_bits(request.ready.planes) > kMaxStripeSize
+                                              ? select_stripe_ports(nic, connection, request)
+                                              : request.ready;
   std::uint32_t scheduled_spine =
-      request.planned_spine != kNoIndex ? request.planned_spine : get_scheduled_spine(nic, request);
+      request.spines != nullptr ? request.spines->get_spine() : kNoIndex;
+  if (scheduled_spine == kNoIndex) {
+    scheduled_spine = get_scheduled_spine(nic, request, start_time);
+  }
   // A doubtful loss retires no route, and the timers can resonate with the cycle of the spines.
   if (scheduled_spine == request.lost_spine) [[unlikely]] {
     const std::uint32_t spine =
@@ -113,8 +113,8 @@ Route PathSelector::select_source_route(NicContext& nic, const PathHealth& healt
   return detour.label != kNoIndex ? detour : Route{ready_planes, nic.draw_label()};
 }
 
-Route PathSelector::select_detour(NicContext& nic, const PathHealth& health, const PeerPaths& paths,
-                                  PlaneMask planes, bool is_free) {
+Route SourceRoutePolicy::select_detour(NicContext& nic, const PathHealth& health,
+                                       const PeerPaths& paths, PlaneMask planes, bool is_free) {
   Route route = {.planes = 0, .label = kNoIndex, .idle_planes = 0, .skipped_planes = planes};
   while (route.planes == 0 && route.skipped_planes != 0) {
     const std::uint32_t plane = find_lowest_bit(route.skipped_planes);

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "base/prefetch.hpp"
+#include "transport/congestion_feedback.hpp"
+#include "transport/nic_context.hpp"
+
+namespace spray::transport {
+
+// The base of a congestion controller, which limits the connections of one NIC. `State` is its
+// trivially copyable state of one connection. A controller hides the defaults that do not suit it,
+// and adds:
+//
+//   static bool is_selected(const Profile&);
+//   SendLimit get_limit(const Profile&, index, in_flight_count, now) const;
+//   // Returns whether the connection may send much earlier than before.
+//   bool handle_feedback(NicContext&, index, const CongestionFeedback&, now);
+//   // In packets a round trip.
+//   float get_window_size(const Profile&, index) const;
+template <typename State>
+class ControllerBase {
+ public:
+  // See Profile::grants_rates.
+  static constexpr bool kGrantsRates = false;
+  // Whether the packets that the measured round trip holds beyond the nominal one are exempt from
+  // Profile::max_window.
+  static constexpr bool kAllowsForLongRtt = true;
+
+  void reserve_connections(std::uint32_t count) { states_.reserve(count); }
+  void add_connection(const Profile& profile) { states_.push_back(State(profile)); }
+  // The idle connection has a new write.
+  static void resume_connection(const Profile& /*profile*/, std::uint32_t /*index*/,
+                                Picoseconds /*now*/) {}
+  static GrantUsage record_transmission(const Profile& /*profile*/, std::uint32_t /*index*/,
+                                        const Transmission& /*transmission*/, Picoseconds /*now*/) {
+    return {};
+  }
+  // Packets that had been declared lost arrived after all.
+  static void record_late_arrivals(std::uint32_t /*index*/, std::uint32_t /*packet_count*/) {}
+
+  // Whether the NIC's packets have lately met queues.
+  [[nodiscard]] static bool is_congested() { return false; }
+  // What the loss detector must know about a stripe that was sent at `send_time`.
+  [[nodiscard]] static CongestionStatus get_status(const Profile& /*profile*/,
+                                                   std::uint32_t /*index*/,
+                                                   std::uint32_t /*in_flight_count*/,
+                                                   Picoseconds /*send_time*/) {
+    return {};
+  }
+
+  void prefetch_connection(std::uint32_t index) const { prefetch_object(states_[index]); }
+  [[nodiscard]] std::size_t get_memory_size() const { return states_.get_memory_size(); }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(states_);
+  }
+
+  [[nodiscard]] State& get_state(std::uint32_t index) { return states_[index]; }
+  [[nodiscard]] const State& get_state(std::uint32_t index) const { return states_[index]; }
+
+ private:
+  FlatArray<State> states_;
+};
+
+// A controller whose connections are independent windows, with no pacing.
+template <typename Window>
+class WindowController : public ControllerBase<Window> {
+ public:
+  [[nodiscard]] SendLimit get_limit(const Profile& profile, std::uint32_t index,
+                                    std::uint32_t in_flight_count, Picoseconds /*now*/) const {
+    return {this->get_state(index).get_burst_limit(profile, in_flight_count)};
+  }
+  bool handle_feedback(NicContext& nic, std::uint32_t index, const CongestionFeedback& feedback,
+                       Picoseconds now) {
+    this->get_state(index).handle_feedback(*nic.profile, feedback, now);
+    return false;
+  }
+  [[nodiscard]] float get_window_size(const Profile& /*profile*/, std::uint32_t index) const {
+    return this->get_state(index).get_size();
+  }
+};
+
+}  // namespace spray::transport

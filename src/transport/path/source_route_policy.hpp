@@ -1,0 +1,48 @@
+#pragma once
+
+#include "transport/path/detour_limiter.hpp"
+#include "transport/path/path_policy_base.hpp"
+
+namespace spray::transport {
+
+// `path_selection = "adaptive"` with source routes: the stripes step through the spines on a
+// schedule, and leave out the links that PathHealth rules out.
+class SourceRoutePolicy : public PathPolicyBase {
+ public:
+  static constexpr PathTraits kTraits = {
+      .is_striped = true, .retires_planes = true, .weighs_delays = true, .retires_links = true};
+
+  [[nodiscard]] static bool is_selected(const Profile& profile) {
+    return profile.config.path_selection == PathSelection::kAdaptive &&
+           profile.config.path_label == PathLabel::kSourceRoute;
+  }
+
+  SpineSequence plan_write(const Profile& profile, const WriteRequest& request, bool is_nic_idle);
+  [[nodiscard]] Route select_route(NicContext& nic, const PathHealth& health,
+                                   SendConnection& connection, const RouteRequest& request);
+  void record_route(const Profile& profile, const RouteRequest& request, const Route& route) const;
+  void record_report(NicContext& /*nic*/, const StripeReport& report) {
+    detour_limiter_.record_marks(report.stripe.label, report.stripe.planes,
+                                 report.header.ack.marked | report.outcomes.trimmed);
+  }
+
+  // For the `planes` that select_route has skipped: the detour of the first that the DetourLimiter
+  // admits, or that has a usable spine if the detour `is_free`. The planes before it idle, and
+  // those after it are skipped. The label is kNoIndex if none of `planes` has a usable spine.
+  [[nodiscard, gnu::noinline]] Route select_detour(NicContext& nic, const PathHealth& health,
+                                                   const PeerPaths& paths, PlaneMask planes,
+                                                   bool is_free = false);
+
+  [[nodiscard]] std::size_t get_memory_size() const { return detour_limiter_.get_memory_size(); }
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(has_latin_square_, detour_limiter_);
+  }
+
+ private:
+  bool has_latin_square_ = false;  // Some write since the NIC was idle has one.
+  DetourLimiter detour_limiter_;
+};
+
+}  // namespace spray::transport
