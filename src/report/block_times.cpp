@@ -8,24 +8,25 @@
 namespace spray::report {
 
 BlockTime compute_block_time(const RunResults& results, std::uint32_t block_index) {
-  const metrics::WriteTotals& writes = results.totals.blocks.get_value(block_index);
   BlockTime time;
-  if (writes.slowest_time == metrics::kUnset) {
-    return time;
+  for (std::uint32_t step = 0; step < results.steps.size(); ++step) {
+    if (const Picoseconds end_time = results.steps[step].block_slowest_times[block_index];
+        end_time > time.end_time) {
+      time.step = step;
+      time.end_time = end_time;
+      time.ideal = results.steps[step].block_ideals[block_index];
+    }
   }
-  while (results.steps.at(time.step).block_slowest_times[block_index] != writes.slowest_time) {
-    ++time.step;
+  if (time.end_time == kNever) {
+    time.duration = kNever;
+  } else if (time.ideal.start_time <= time.end_time) {
+    time.duration = time.end_time - time.ideal.start_time;
   }
-  time.ideal = results.steps[time.step].block_ideals[block_index];
-  if (time.ideal.start_time > writes.slowest_time) {
-    return time;
-  }
-  time.duration = writes.slowest_time - time.ideal.start_time;
-  if (time.ideal.end_time == kNever) {
+  if (time.ideal.end_time == kNever || time.ideal.start_time > time.ideal.end_time) {
     return time;
   }
   time.ideal_duration = time.ideal.end_time - time.ideal.start_time;
-  if (writes.get_ok_count() == writes.get_write_count()) {
+  if (time.duration != kNever && time.duration != metrics::kUnset) {
     time.slowdown = static_cast<double>(time.duration.count()) /
                     static_cast<double>(time.ideal_duration.count());
   }
@@ -57,7 +58,8 @@ std::string format_block_table(const RunSummary& summary) {
       fmt::format(kRow, "block", "duration", "ideal alone", "slowdown", "from", "name");
   for (const std::uint32_t index : select_slowest_blocks(summary, kMaxBlockRowCount)) {
     const BlockTime time = compute_block_time(summary.results, index);
-    text += fmt::format(kRow, index, format_time(time.duration), format_time(time.ideal_duration),
+    text += fmt::format(kRow, index, format_outcome_time(time.duration),
+                        format_time(time.ideal_duration),
                         time.slowdown ? fmt::format("{:.3f}", *time.slowdown) : "-",
                         format_time(time.ideal.start_time), describe_block(blocks[index]));
   }

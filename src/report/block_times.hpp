@@ -11,12 +11,13 @@
 // Each traffic block's time beside its own ideal time.
 namespace spray::report {
 
-// Of the step in which the block ended latest.
+// Of the first step in which the block failed, or else the one in which it ended latest.
 struct BlockTime {
   std::uint32_t step = 0;
   metrics::BlockIdeal ideal;
-  // From `ideal.start_time` to the last completion; kNever if there is none.
-  Picoseconds duration = kNever;
+  // These two are kNever if a write failed, and metrics::kUnset if the block has none.
+  Picoseconds end_time = metrics::kUnset;  // Offset in the step.
+  Picoseconds duration = metrics::kUnset;  // From `ideal.start_time`.
   Picoseconds ideal_duration = kNever;
   std::optional<double> slowdown;  // Unset if a write of the block failed.
 };

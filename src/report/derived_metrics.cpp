@@ -151,8 +151,19 @@ std::string format_time(Picoseconds time) {
   if (time == kNever || time == metrics::kUnset) {
     return "-";
   }
-  const std::int64_t tenths = (time.count() + 50'000) / 100'000;
-  return fmt::format("{}.{} us", format_count(tenths / 10), tenths % 10);
+  using namespace std::chrono_literals;
+  const auto format_tenths = [time](Picoseconds unit, std::string_view unit_name) {
+    const std::int64_t tenths = (time + unit / 20) / (unit / 10);
+    return fmt::format("{}.{} {}", format_count(tenths / 10), tenths % 10, unit_name);
+  };
+  if (time >= 1000s) {
+    return format_tenths(1s, "s");
+  }
+  return time >= 100ms ? format_tenths(1ms, "ms") : format_tenths(1us, "us");
+}
+
+std::string format_outcome_time(Picoseconds time) {
+  return time == kNever ? "failed" : format_time(time);
 }
 
 std::string format_byte_count(double byte_count) {

@@ -39,8 +39,10 @@ std::vector<std::uint32_t> select_largest_indices(
 // For people, such as "the ports into NIC 17".
 std::string describe_resource(const metrics::IdealBound& bound);
 
-// For people, such as "1,352.5 us".
+// For people, such as "1,352.5 us" or "4,810.2 ms".
 std::string format_time(Picoseconds time);
+// The same for the time of a step, a block or a run, where kNever means that a write failed.
+std::string format_outcome_time(Picoseconds time);
 // With thousands separators.
 std::string format_count(std::uint64_t count);
 // Such as "1.5 GiB".

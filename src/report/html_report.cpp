@@ -60,8 +60,9 @@ Json make_steps(const RunResults& results) {
     std::size_t slowest = begin;
     for (std::size_t step = begin; step < std::min(begin + group_size, results.steps.size());
          ++step) {
-      slowest =
-          results.steps[step].slowest_time > results.steps[slowest].slowest_time ? step : slowest;
+      slowest = results.steps[step].get_duration() > results.steps[slowest].get_duration()
+                    ? step
+                    : slowest;
     }
     steps.push_back(make_step_json(results.steps[slowest]));
     steps.back().erase("traffic_slowest_ns");

@@ -22,11 +22,11 @@ std::string format_steps(const std::vector<StepResult>& steps) {
       fmt::format(kRow, "step", "slowest write", "ideal", "slowdown", "ideal set by");
   for (const std::uint32_t index : select_largest_indices(
            steps.size(), kMaxRowCount,
-           [&](std::uint32_t step) { return steps[step].slowest_time.count(); })) {
+           [&](std::uint32_t step) { return steps[step].get_duration().count(); })) {
     const StepResult& step = steps[index];
     const std::optional<double> slowdown = step.get_slowdown();
     text += fmt::format(
-        kRow, index, format_time(step.slowest_time), format_time(step.ideal.duration),
+        kRow, index, format_outcome_time(step.get_duration()), format_time(step.ideal.duration),
         slowdown ? fmt::format("{:.3f}", *slowdown) : "-", describe_resource(step.ideal));
   }
   if (steps.size() > kMaxRowCount) {
@@ -76,6 +76,21 @@ std::string format_control(const RunResults& results, const ControlResults& cont
                      100.0 * (time - control_time) / std::max(control_time, Picoseconds{1}));
 }
 
+// Empty for a single step, whose row says the same.
+std::string format_step_distribution(const RunResults& results) {
+  const metrics::Histogram times = results.collect_step_times();
+  if (times.get_count() < 2) {
+    return {};
+  }
+  const auto format_percentile = [&](std::uint32_t percent) {
+    return format_outcome_time(times.get_percentile(percent).value_or(metrics::kUnset));
+  };
+  return fmt::format("steps    {} ok, {} failed; p50 {}, p99 {}\n",
+                     format_count(times.get_count() - times.get_unbounded_count()),
+                     format_count(times.get_unbounded_count()), format_percentile(50),
+                     format_percentile(99));
+}
+
 // P1 and P2 end the run if they are broken, and one run cannot test P5.
 std::string format_verdicts(const RunSummary& summary) {
   std::string text;
@@ -103,11 +118,13 @@ std::string format_result_table(const RunSummary& summary) {
   const metrics::WriteTotals writes = results.sum_writes();
   const transport::Counters& counters = results.totals.counters;
   const metrics::PortTotals ports = results.sum_ports();
-  text += fmt::format("writes   {} ok, {} failed; completion p50 {}, p99 {}\n",
-                      format_count(writes.get_ok_count()),
-                      format_count(writes.get_write_count() - writes.get_ok_count()),
-                      format_time(writes.completion_times.get_percentile(50).value_or(kNever)),
-                      format_time(writes.completion_times.get_percentile(99).value_or(kNever)));
+  text += format_step_distribution(results);
+  text += fmt::format(
+      "writes   {} ok, {} failed; {} p50 {}, p99 {}\n", format_count(writes.get_ok_count()),
+      format_count(writes.get_write_count() - writes.get_ok_count()),
+      writes.get_ok_count() == writes.get_write_count() ? "completion" : "those ok took",
+      format_time(writes.completion_times.get_percentile(50).value_or(kNever)),
+      format_time(writes.completion_times.get_percentile(99).value_or(kNever)));
   text +=
       fmt::format("packets  {} data, {} retransmitted, {} trimmed, {} dropped\n",
                   format_count(counters.data_packets), format_count(counters.retransmitted_packets),

@@ -30,9 +30,10 @@ void RunResults::add_step(metrics::ResultChunk chunk, std::size_t block_count) {
     }
   }
   for (const auto& [block, writes] : chunk.totals.blocks) {
-    step.block_slowest_times.at(block) = writes.slowest_time;
+    const std::uint64_t failed_count = writes.get_write_count() - writes.get_ok_count();
+    step.block_slowest_times.at(block) = failed_count != 0 ? kNever : writes.slowest_time;
     step.slowest_time = std::max(step.slowest_time, writes.slowest_time);
-    step.failed_write_count += writes.get_write_count() - writes.get_ok_count();
+    step.failed_write_count += failed_count;
   }
   constexpr std::size_t kDetailedStepCount = 4;
   StepDetail detail{chunk.step, chunk.placed_size, chunk.receiver_count, chunk.busiest_receivers,
@@ -40,7 +41,7 @@ void RunResults::add_step(metrics::ResultChunk chunk, std::size_t block_count) {
   if (steps.size() < kDetailedStepCount) {
     first_steps.push_back(detail);
   }
-  if (steps.empty() || step.slowest_time > steps[slowest_step.step].slowest_time) {
+  if (steps.empty() || step.get_duration() > steps[slowest_step.step].get_duration()) {
     slowest_step = std::move(detail);
   }
   steps.push_back(std::move(step));
@@ -50,8 +51,8 @@ void RunResults::add_step(metrics::ResultChunk chunk, std::size_t block_count) {
 metrics::Histogram RunResults::collect_step_times() const {
   metrics::Histogram times;
   for (const StepResult& step : steps) {
-    if (step.slowest_time != metrics::kUnset) {
-      times.add_value(step.slowest_time);
+    if (step.get_duration() != metrics::kUnset) {
+      times.add_value(step.get_duration());
     }
   }
   return times;

@@ -11,14 +11,18 @@ namespace spray::report {
 
 struct StepResult {
   Picoseconds start_time{0};
-  Picoseconds slowest_time = metrics::kUnset;
+  Picoseconds slowest_time = metrics::kUnset;  // Of the last completion, even a failed one.
   metrics::IdealBound ideal;
   Picoseconds fault_free_ideal{0};
   std::uint64_t failed_write_count = 0;
-  std::vector<Picoseconds> block_slowest_times;   // By traffic block.
+  std::vector<Picoseconds> block_slowest_times;   // By traffic block; kNever if a write failed.
   std::vector<metrics::BlockIdeal> block_ideals;  // By traffic block.
   metrics::CriticalPath critical_path{};
 
+  // What orders and summarizes steps: kNever if a write failed, kUnset if the step had none.
+  [[nodiscard]] Picoseconds get_duration() const {
+    return failed_write_count != 0 ? kNever : slowest_time;
+  }
   // Nothing if a write failed or the step had none.
   [[nodiscard]] std::optional<double> get_slowdown() const;
 
@@ -56,7 +60,7 @@ struct RunResults {
   // Takes the merged chunk of all leaves, for the next step.
   void add_step(metrics::ResultChunk chunk, std::size_t block_count);
 
-  // The slowest write of each step that had one.
+  // StepResult::get_duration of each step that had a write.
   [[nodiscard]] metrics::Histogram collect_step_times() const;
   // Over all traffic blocks.
   [[nodiscard]] metrics::WriteTotals sum_writes() const;

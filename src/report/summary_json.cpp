@@ -31,6 +31,13 @@ Json make_percentiles(const metrics::Histogram& histogram) {
           {"max", make_time_json(histogram.get_percentile(100))}};
 }
 
+Json make_step_times(const RunResults& results) {
+  const metrics::Histogram times = results.collect_step_times();
+  Json json = make_percentiles(times);
+  json["failed"] = times.get_unbounded_count();
+  return json;
+}
+
 Json make_writes(const metrics::WriteTotals& writes) {
   Json errors = Json::object();
   for (std::size_t outcome = 1; outcome < metrics::kOutcomeCount; ++outcome) {
@@ -145,7 +152,7 @@ Json make_block_json(const RunSummary& summary, std::uint32_t block_index) {
   const BlockTime time = compute_block_time(summary.results, block_index);
   return {{"name", block.name.empty() ? Json() : Json(block.name)},
           {"pattern", get_enum_name(block.pattern)},
-          {"slowest_ns", make_time_json(writes.slowest_time)},
+          {"slowest_ns", make_time_json(time.end_time)},
           {"slowest_step", time.step},
           {"start_ns", make_time_json(time.ideal.start_time)},
           {"ideal_ns", make_time_json(time.ideal.end_time)},
@@ -188,7 +195,7 @@ Json make_totals_json(const RunSummary& summary) {
           {"seed", summary.scenario.seed},
           {"digest", fmt::format("{:016x}", results.totals.digest)},
           {"writes", writes},
-          {"step_ns", make_percentiles(results.collect_step_times())},
+          {"step_ns", make_step_times(results)},
           {"packets", make_packets(results)},
           {"tiers", make_tiers(results)},
           {"loss_repair_ns", make_percentiles(results.totals.loss_repair_times)},

@@ -86,7 +86,7 @@ class LocalWorkerSweepTest(SweepTestCase):
         traffic = '[[traffic]]\npattern = "list"\nfile = "list.csv"\n'
         crash = '[[fault]]\ntarget = "host"\nkind = "crash"\nhost = 0\n'
         self.sweep_options = ("--overwrite",)
-        for text, status, expected_times in [(traffic + crash, 1, ["0", ""]), ("", 0, ["", ""])]:
+        for text, status, expected_times in [(traffic + crash, 1, ["", ""]), ("", 0, ["", ""])]:
             self.write_file("job.toml", SMALL_FABRIC + text)
 
             self.run_sweep(expected_status=status)

@@ -16,7 +16,7 @@ constexpr std::size_t kMaxPagePointCount = 240;
 
 // Points of (time, steps that took at most this time) from the sorted `times`. The stride shrinks
 // towards the slowest steps, which the logarithmic view shows one by one.
-Json make_step_distribution(const std::vector<Picoseconds>& times) {
+Json make_step_distribution(std::span<const Picoseconds> times) {
   constexpr std::size_t kBodyPointCount = 150;
   constexpr std::size_t kTailStrideDivisor = 8;
   Json points = Json::array();
@@ -28,20 +28,19 @@ Json make_step_distribution(const std::vector<Picoseconds>& times) {
   return points;
 }
 
-// `times` is sorted and not empty. Percentiles are by nearest rank.
+// `times` is sorted and not empty. A statistic that a failed step determines is null.
 Json make_step_statistics(const std::vector<Picoseconds>& times, double ideal_seconds) {
   const auto count = static_cast<double>(times.size());
   std::chrono::duration<double, std::nano> total_time{0};
   for (const Picoseconds time : times) {
     total_time += time;
   }
-  Json statistics{{"mean", total_time.count() / count},
+  Json statistics{{"mean", times.back() == kNever ? Json() : Json(total_time.count() / count)},
                   {"mean_fault_free_ideal", 1e9 * ideal_seconds / count},
                   {"min", make_time_json(times.front())},
                   {"max", make_time_json(times.back())}};
   for (const std::size_t percent : {25, 50, 75, 90, 99}) {
-    statistics["p" + std::to_string(percent)] =
-        make_time_json(times[(times.size() * percent - 1) / 100]);
+    statistics["p" + std::to_string(percent)] = make_time_json(get_percentile(times, percent));
   }
   return statistics;
 }
@@ -68,7 +67,8 @@ Json make_point(const SweepPoint& point, std::span<const SweepRun> runs) {
             {"finished_runs", finished_count},
             {"steps", times.size()},
             {"failed_steps", failed_step_count},
-            {"distribution", make_step_distribution(times)}};
+            {"distribution",
+             make_step_distribution(std::span(times).first(times.size() - failed_step_count))}};
   if (!times.empty()) {
     data["step_ns"] = make_step_statistics(times, ideal_seconds);
     data["slowest_run"] = {{"name", slowest_run->name},

@@ -18,11 +18,12 @@ Picoseconds parse_time(const Json& nanoseconds) {
 }
 
 void add_step(const Json& step, RunResult& result) {
-  result.failed_step_count += step.at("failed_writes") == 0 ? 0 : 1;
-  const Picoseconds time = parse_time(step.at("slowest_ns"));
-  if (time == kNever) {
+  const bool has_failed = step.at("failed_writes") != 0;
+  if (!has_failed && step.at("slowest_ns").is_null()) {
     return;
   }
+  const Picoseconds time = has_failed ? kNever : parse_time(step.at("slowest_ns"));
+  result.failed_step_count += has_failed ? 1 : 0;
   result.step_times.push_back(time);
   result.fault_free_ideal_seconds +=
       std::chrono::duration<double>(parse_time(step.at("fault_free_ideal_ns"))).count();
@@ -51,7 +52,6 @@ std::optional<RunResult> read_run_result(const AnchoredPath& run_directory) {
     return std::nullopt;
   }
   RunResult result;
-  result.p99_step_time = parse_time(summary.at("step_ns").at("p99"));
   summary.at("writes").at("failed").get_to(result.failed_write_count);
   const Json& packets = summary.at("packets");
   packets.at("data").get_to(result.data_packet_count);
@@ -63,6 +63,13 @@ std::optional<RunResult> read_run_result(const AnchoredPath& run_directory) {
   result.version = summary.at("run").value("version", kLastReleaseWithoutVersionKey);
   for (const Json& step : summary.at("steps")) {
     add_step(step, result);
+  }
+  std::ranges::sort(result.step_times);
+  if (!result.step_times.empty()) {
+    // Up to release 0.3.0, step_ns gave failed steps a time.
+    result.p99_step_time = result.failed_step_count == 0 || summary.at("step_ns").contains("failed")
+                               ? parse_time(summary.at("step_ns").at("p99"))
+                               : get_percentile(result.step_times, 99);
   }
   return result;
 }

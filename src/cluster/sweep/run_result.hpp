@@ -12,12 +12,12 @@ namespace spray::sweep {
 
 // The figures of a run that finished. Times are whole nanoseconds.
 struct RunResult {
-  // Both are of the slowest step. Nothing and kNever stand for null in summary.json.
-  std::optional<Picoseconds> slowest_time;
-  Picoseconds ideal_time = kNever;
+  // A step with a failed write has the time kNever, so it is the slowest.
+  std::optional<Picoseconds> slowest_time;  // Nothing if no step had a write.
+  Picoseconds ideal_time = kNever;          // Of the slowest step.
   Picoseconds p99_step_time = kNever;
   std::optional<double> slowdown;         // The largest of any step; nothing if a write failed.
-  std::vector<Picoseconds> step_times;    // The slowest write of each step that had one.
+  std::vector<Picoseconds> step_times;    // Of each step that had a write, in ascending order.
   double fault_free_ideal_seconds = 0.0;  // The sum over those steps.
   std::uint64_t failed_step_count = 0;    // Steps with a failed write.
   std::uint64_t failed_write_count = 0;
@@ -29,6 +29,11 @@ struct RunResult {
   std::string digest;
   std::string version;  // Of the release that computed the run.
 };
+
+// The nearest-rank percentile of `times`, which is sorted and not empty.
+inline Picoseconds get_percentile(const std::vector<Picoseconds>& times, std::size_t percent) {
+  return times[(times.size() * percent - 1) / 100];
+}
 
 // Reads summary.json, of any release. Returns nothing unless it describes a finished run.
 std::optional<RunResult> read_run_result(const AnchoredPath& run_directory);

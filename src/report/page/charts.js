@@ -161,21 +161,39 @@ function drawGoodput(container, step) {
 
 function drawSteps(container, steps) {
   const hasFewSteps = steps.length <= 4;
-  const makeSeries = (label, key, color) => ({
+  const makeSeries = (label, getTime, color) => ({
     label,
-    data: steps.map((step) => (step[key] === null ? null : step[key] / 1e3)),
+    data: steps.map(getTime).map((time) => (time === null ? null : time / 1e3)),
     backgroundColor: color,
     borderColor: color,
     borderWidth: 1.5,
     pointRadius: steps.length <= 100 ? 2 : 0,
     maxBarThickness: 34,
   });
+  const getIdealTime = (step) => (step.failed_writes > 0 ? null : step.ideal_ns);
   const datasets = [
-    makeSeries("slowest write", "slowest_ns", SERIES_COLORS[0]),
-    makeSeries("ideal", "ideal_ns", getThemeColor("good")),
+    makeSeries("slowest write", getStepTime, SERIES_COLORS[0]),
+    makeSeries("ideal", getIdealTime, getThemeColor("good")),
   ];
   if (steps.some((step) => step.ideal_ns !== step.fault_free_ideal_ns)) {
-    datasets.push(makeSeries("ideal without faults", "fault_free_ideal_ns", "#9aa6b6"));
+    datasets.push(
+      makeSeries("ideal without faults", (step) => step.fault_free_ideal_ns, "#9aa6b6"),
+    );
+  }
+  // A failed step's bar has its own axis, and spans the plot.
+  const failureScales = {};
+  if (steps.some((step) => step.failed_writes > 0)) {
+    failureScales.failure = {axis: hasFewSteps ? "x" : "y", display: false, min: 0, max: 1};
+    datasets.push({
+      type: "bar",
+      label: "failed step",
+      data: steps.map((step) => (step.failed_writes > 0 ? 1 : null)),
+      [hasFewSteps ? "xAxisID" : "yAxisID"]: "failure",
+      backgroundColor: `${getThemeColor("bad")}66`,
+      grouped: false,
+      barPercentage: 1,
+      categoryPercentage: 1,
+    });
   }
   addChart(container, "Step time beside ideal", 240, {
     type: hasFewSteps ? "bar" : "line",
@@ -189,8 +207,18 @@ function drawSteps(container, steps) {
           grid: {display: false},
           ticks: {maxTicksLimit: 8, maxRotation: 0},
         },
+        ...failureScales,
       },
-      plugins: {legend: {position: "bottom"}},
+      plugins: {
+        legend: {position: "bottom"},
+        tooltip: {
+          filter: ({raw}) => raw !== null,
+          callbacks: {
+            label: ({dataset, raw}) =>
+              dataset.type === "bar" ? dataset.label : `${dataset.label}: ${formatTime(raw * 1e3)}`,
+          },
+        },
+      },
     },
   });
 }
@@ -202,7 +230,7 @@ function drawDistribution(container, blocks) {
       label: `${block.index}: ${block.name ?? block.pattern}`,
       data: [[block.distribution[0][0], 0], ...block.distribution].map(([time, count]) => ({
         x: time / 1e3,
-        y: (100 * count) / block.writes.ok,
+        y: (100 * count) / block.writes.posted,
       })),
       borderColor: SERIES_COLORS[index % SERIES_COLORS.length],
       backgroundColor: SERIES_COLORS[index % SERIES_COLORS.length],
@@ -218,7 +246,7 @@ function drawDistribution(container, blocks) {
       interaction: {mode: "nearest", intersect: false},
       scales: {
         x: makeAxis("µs from the post to the completion", {type, ticks: {maxRotation: 0}}),
-        y: makeAxis("% of successful writes", {min: 0, max: 100}),
+        y: makeAxis("% of the writes", {min: 0, max: 100}),
       },
       plugins: {legend: {position: "bottom"}},
     },

@@ -25,9 +25,19 @@ function formatTime(nanoseconds) {
   if (nanoseconds === null) {
     return ABSENT;
   }
-  return nanoseconds < 1e8
-    ? `${formatNumber(nanoseconds / 1e3, 1)} µs`
-    : `${formatNumber(nanoseconds / 1e6, 1)} ms`;
+  const [divisor, unit] =
+    nanoseconds >= 1e12 ? [1e9, "s"] : nanoseconds >= 1e8 ? [1e6, "ms"] : [1e3, "µs"];
+  return `${formatNumber(nanoseconds / divisor, 1)} ${unit}`;
+}
+
+// The time of a step or block, or a statistic of such times. It is null if a failure leaves none.
+function formatOutcomeTime(nanoseconds, hasFailure) {
+  return nanoseconds === null && hasFailure ? "failed" : formatTime(nanoseconds);
+}
+
+// A step with a failed write has no time.
+function getStepTime(step) {
+  return step.failed_writes > 0 ? null : step.slowest_ns;
 }
 
 // `units` rise by a factor of `base`.

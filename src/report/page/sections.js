@@ -46,12 +46,15 @@ function showHeader() {
 
 function showFigures() {
   const {writes} = data;
+  const {count: stepCount, failed: failedStepCount} = data.step_ns;
   const stepText = data.finished_step_count > 1 ? `in step ${slowestStep.step}, the slowest` : "";
   const figures = [
-    ["Slowdown", formatNumber(slowestStep.slowdown, 3), stepText || "slowest write over ideal"],
+    failedStepCount > 0
+      ? ["Failed steps", formatNumber(failedStepCount), `of ${formatCount(stepCount, "step")}`]
+      : ["Slowdown", formatNumber(slowestStep.slowdown, 3), stepText || "slowest write over ideal"],
     [
       "Slowest write",
-      formatTime(slowestStep.slowest_ns),
+      formatOutcomeTime(getStepTime(slowestStep), failedStepCount > 0),
       `ideal ${formatTime(slowestStep.ideal_ns)}`,
     ],
     [
@@ -124,9 +127,10 @@ function showReceivers(step) {
 
 function showStepDetails() {
   const details = data.step_details;
-  const labels = details.map(
-    (step) => `step ${step.step}${step === slowestStep ? " (slowest)" : ""}`,
-  );
+  const labels = details.map((step) => {
+    const remark = step.failed_writes > 0 ? " (failed)" : step === slowestStep ? " (slowest)" : "";
+    return `step ${step.step}${remark}`;
+  });
   setSelector("step-selector", labels, details.indexOf(slowestStep), (index) => {
     drawGoodput(document.getElementById("goodput"), details[index]);
     showReceivers(details[index]);
@@ -134,8 +138,10 @@ function showStepDetails() {
 }
 
 function showTimeCharts() {
-  const formatPercentiles = ({p50, p99, max}) =>
-    `p50 ${formatTime(p50)}, p99 ${formatTime(p99)}, maximum ${formatTime(max)}.`;
+  const formatPercentiles = ({p50, p99, max, failed}) =>
+    Object.entries({p50, p99, maximum: max})
+      .map(([label, time]) => `${label} ${formatOutcomeTime(time, failed > 0)}`)
+      .join(", ") + ".";
   const steps = document.getElementById("steps");
   drawSteps(steps, data.steps);
   steps.append(
@@ -147,7 +153,12 @@ function showTimeCharts() {
   );
   const distribution = document.getElementById("distribution");
   drawDistribution(distribution, data.traffic);
-  distribution.append(createNote(`All writes: ${formatPercentiles(data.writes.completion_ns)}`));
+  distribution.append(
+    createNote(
+      `${data.writes.failed > 0 ? "Successful" : "All"} writes: ` +
+        formatPercentiles(data.writes.completion_ns),
+    ),
+  );
 }
 
 function showWrites() {
@@ -303,8 +314,8 @@ function showTraffic() {
         ["p50", (block) => formatTime(block.writes.completion_ns.p50)],
         ["p99", (block) => formatTime(block.writes.completion_ns.p99)],
         ["From", (block) => formatTime(block.start_ns)],
-        ["Until", (block) => formatTime(block.slowest_ns)],
-        ["Duration", (block) => formatTime(block.duration_ns)],
+        ["Until", (block) => formatOutcomeTime(block.slowest_ns, block.writes.failed > 0)],
+        ["Duration", (block) => formatOutcomeTime(block.duration_ns, block.writes.failed > 0)],
         ["Ideal alone", (block) => formatTime(block.ideal_duration_ns)],
         ["Slowdown", (block) => formatNumber(block.slowdown, 3)],
         ["algbw", (block) => formatBandwidth(block.algbw_bytes_per_second)],

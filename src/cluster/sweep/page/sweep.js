@@ -7,6 +7,16 @@ function formatCombination(combination) {
   return combination.values.join(", ") || "all seeds";
 }
 
+function formatFailures({failed_steps: failedSteps, steps}) {
+  return failedSteps > 0 ? ` (${formatShare(failedSteps, steps)} failed)` : "";
+}
+
+// In nanoseconds: beyond every successful step. Failed steps are drawn up to there.
+function computeEndTime(combinations) {
+  const times = combinations.map(({distribution}) => distribution.at(-1)?.[0] ?? 1e3);
+  return 1.25 * Math.max(...times);
+}
+
 function getCombinationColor(combination) {
   return SERIES_COLORS[measuredCombinations.indexOf(combination) % SERIES_COLORS.length];
 }
@@ -23,20 +33,24 @@ function showSweepSetup() {
     sweep.combinations.length < sweep.combination_count &&
       `This page shows the first ${sweep.combinations.length} combinations.`,
     sweep.combinations.some((combination) => combination.failed_steps > 0) &&
-      "Some steps had failed writes, so their times understate the cost.",
+      "Some steps failed. A failed step has no time, and counts as slower than any other.",
   ].filter(Boolean);
   setContent("status", warnings.join(" "));
   document.getElementById("status").hidden = warnings.length === 0;
 }
 
 // With `showsTail`, the share of the steps that took at least each time; else at most that time.
-function makeDistributionSeries(combination, showsTail) {
-  const {distribution, steps} = combination;
+// The curve of a combination with failed steps stays level up to `endTime`.
+function makeDistributionSeries(combination, showsTail, endTime) {
+  const {distribution, steps, failed_steps: failedSteps} = combination;
   const counts = showsTail
     ? distribution.map(([time, count]) => [time, steps - count + 1])
-    : [[distribution[0][0], 0], ...distribution];
+    : [...distribution.slice(0, 1).map(([time]) => [time, 0]), ...distribution];
+  if (failedSteps > 0) {
+    counts.push([endTime, showsTail ? failedSteps : steps - failedSteps]);
+  }
   return {
-    label: formatCombination(combination),
+    label: formatCombination(combination) + formatFailures(combination),
     data: counts.map(([time, count]) => ({x: time / 1e3, y: (100 * count) / steps})),
     stepped: showsTail ? "after" : "before",
     pointRadius: steps <= 30 ? 2 : 0,
@@ -47,9 +61,12 @@ function makeDistributionSeries(combination, showsTail) {
 }
 
 function makeStepTimeAxis(combinations) {
-  const listTimes = (key) => combinations.map((combination) => combination.step_ns[key]);
-  const isWide = Math.max(...listTimes("max")) > 20 * Math.min(...listTimes("p50"));
+  const endTime = computeEndTime(combinations);
+  const medians = combinations.map(({step_ns}) => step_ns.p50 ?? step_ns.min ?? endTime);
+  const isWide = endTime > 25 * Math.min(...medians);
+  const hasFailure = combinations.some((combination) => combination.failed_steps > 0);
   return makeAxis("step time in µs", {
+    max: hasFailure ? endTime / 1e3 : undefined,
     type: isWide ? "logarithmic" : "linear",
     beginAtZero: false,
     ticks: {maxRotation: 0},
@@ -71,10 +88,13 @@ function drawStepDistribution(container, combinations, showsTail) {
   });
   const describePoint = ({dataset, raw}) =>
     `${dataset.label}: ${formatPercent(raw.y)} at ${formatTime(raw.x * 1e3)}`;
+  const endTime = computeEndTime(combinations);
   clearCharts(container);
   addChart(container, "Distribution of step times", 340, {
     type: "line",
-    data: {datasets: combinations.map((entry) => makeDistributionSeries(entry, showsTail))},
+    data: {
+      datasets: combinations.map((entry) => makeDistributionSeries(entry, showsTail, endTime)),
+    },
     options: {
       interaction: {mode: "nearest", intersect: false},
       scales: {x: makeStepTimeAxis(combinations), y: showsTail ? tailAxis : cumulativeAxis},
@@ -108,10 +128,16 @@ function showStepDistribution(container) {
 }
 
 function drawStepRanges(container) {
+  const endTime = computeEndTime(measuredCombinations);
+  const labels = measuredCombinations.map(
+    (entry) => formatCombination(entry) + formatFailures(entry),
+  );
   const makeBars = (label, keys, barThickness, alpha) => ({
     label,
     keys,
-    data: measuredCombinations.map(({step_ns}) => keys.map((key) => step_ns[key] / 1e3)),
+    data: measuredCombinations.map(({step_ns}) =>
+      keys.map((key) => (step_ns[key] ?? endTime) / 1e3),
+    ),
     backgroundColor: measuredCombinations.map((entry) => getCombinationColor(entry) + alpha),
     barThickness,
     minBarLength: 2,
@@ -125,12 +151,12 @@ function drawStepRanges(container) {
   ];
   const describeBar = ({dataset, dataIndex}) => {
     const {step_ns} = measuredCombinations[dataIndex];
-    const times = [...new Set(dataset.keys)].map((key) => formatTime(step_ns[key]));
+    const times = [...new Set(dataset.keys)].map((key) => formatOutcomeTime(step_ns[key], true));
     return `${dataset.label}: ${times.join(" to ")}`;
   };
   addChart(container, "Range of step times", 60 + 28 * measuredCombinations.length, {
     type: "bar",
-    data: {labels: measuredCombinations.map(formatCombination), datasets},
+    data: {labels, datasets},
     options: {
       indexAxis: "y",
       interaction: {mode: "index", axis: "y", intersect: false},
@@ -144,7 +170,7 @@ function drawStepRanges(container) {
   container.append(
     createNote(
       "The mark is the median, and the box holds half of the steps. The thick line ends at the " +
-        "99th percentile, and the thin one at the slowest step.",
+        "99th percentile, and the thin one at the slowest step. Failed steps are at the right edge.",
     ),
   );
 }
@@ -158,12 +184,14 @@ function createRunLink({name, seed}) {
 function showCombinationTable() {
   const makeTimeColumn = (heading, key) => [
     heading,
-    (row) => formatTime(row.step_ns?.[key] ?? null),
+    (row) => formatOutcomeTime(row.step_ns?.[key] ?? null, row.failed_steps > 0),
   ];
   const makeRatioColumn = (heading, getDivisor) => [
     heading,
     ({step_ns}) =>
-      step_ns && getDivisor(step_ns) ? formatNumber(step_ns.mean / getDivisor(step_ns), 3) : ABSENT,
+      step_ns && step_ns.mean !== null && getDivisor(step_ns)
+        ? formatNumber(step_ns.mean / getDivisor(step_ns), 3)
+        : ABSENT,
   ];
   const columns = [
     ...sweep.keys.map((key, index) => [key, (row) => row.values[index], true]),
@@ -176,7 +204,7 @@ function showCombinationTable() {
     makeTimeColumn("Slowest", "max"),
     makeRatioColumn("Mean / first row's", () => sweep.combinations[0].step_ns?.mean),
     makeRatioColumn("Mean / fault-free ideal", (times) => times.mean_fault_free_ideal),
-    ["Steps with failed writes", (row) => formatNumber(row.failed_steps)],
+    ["Failed steps", (row) => formatNumber(row.failed_steps)],
     ["Slowest run", (row) => (row.slowest_run ? createRunLink(row.slowest_run) : ABSENT)],
   ];
   setContent("combinations", createTable(sweep.combinations, columns));
