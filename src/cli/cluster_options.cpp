@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
+#include "cli/interrupt.hpp"
 #include "net/channel/authentication.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
@@ -77,7 +78,7 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
        {"--worker-timeout", &worker_timeout, "TIME",
         "Silence after which a worker is lost (default: 6s)"},
        {"--join-timeout", &join_timeout, "TIME",
-        "Longest wait for workers at the start (default: 600s)"}});
+        "Longest wait for workers, at the start or after losing them (default: 600s)"}});
   return options;
 }
 
@@ -104,6 +105,7 @@ cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
   options.open_mode = resumes      ? cluster::OpenMode::kResume
                       : overwrites ? cluster::OpenMode::kOverwrite
                                    : cluster::OpenMode::kCreate;
+  options.expects_successor = is_interrupted_by_sigterm;
   if (!listen_address.empty()) {
     options.listen_address = cluster::parse_address(listen_address, "--listen");
     options.secret = cluster::load_secret(token_file);

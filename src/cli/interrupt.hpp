@@ -11,4 +11,7 @@ void ignore_closed_pipes();
 // first, ends the process at once.
 const std::atomic<bool>& install_interrupt_handler();
 
+// Whether the signal that set that flag was SIGTERM, which supervisors send before a restart.
+bool is_interrupted_by_sigterm();
+
 }  // namespace spray::cli

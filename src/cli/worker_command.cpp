@@ -8,6 +8,7 @@
 #include "cluster/system/process.hpp"
 #include "cluster/worker/worker.hpp"
 #include "net/channel/authentication.hpp"
+#include "scenario/text.hpp"
 
 namespace spray::cli {
 namespace {
@@ -15,7 +16,11 @@ namespace {
 class WorkerCommand : public Command {
  public:
   std::vector<Option> declare_options() override {
-    return {{"--join", &coordinator_address_, "HOST:PORT", "The coordinator's address", true},
+    return {{"--join", &coordinator_addresses_, "HOST:PORT",
+             "The coordinator's address, or a comma-separated list to try in turn", true},
+            {"--zone", &options_.zone, "NAME",
+             "This machine's failure domain, such as its rack; copies of checkpoints go to another "
+             "one"},
             {"--listen", &listen_address_, "HOST:PORT",
              "Accept other workers at this address (default: any free port)"},
             {"--advertise", &options_.advertised_host, "HOST",
@@ -31,9 +36,14 @@ class WorkerCommand : public Command {
   }
 
   ExitStatus execute() override {
-    options_.coordinator_address = cluster::parse_address(coordinator_address_, "--join");
-    if (options_.coordinator_address.port == 0) {
-      throw_option_error("--join", coordinator_address_, "expected a port other than 0");
+    for (const std::string_view text : split_tokens(coordinator_addresses_, ", \t\r\n")) {
+      if (options_.coordinator_addresses.emplace_back(cluster::parse_address(text, "--join"))
+              .port == 0) {
+        throw_option_error("--join", coordinator_addresses_, "expected a port other than 0");
+      }
+    }
+    if (options_.coordinator_addresses.empty()) {
+      throw_option_error("--join", coordinator_addresses_, "expected HOST:PORT");
     }
     // An IPv6 address has two colons or more.
     if (std::ranges::count(options_.advertised_host, ':') == 1 ||
@@ -62,7 +72,7 @@ class WorkerCommand : public Command {
 
  private:
   cluster::WorkerOptions options_;
-  std::string coordinator_address_;
+  std::string coordinator_addresses_;
   std::string listen_address_;
   std::optional<std::uint32_t> thread_count_;
   std::filesystem::path token_file_;

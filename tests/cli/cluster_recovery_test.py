@@ -34,6 +34,29 @@ class TakeoverTest(ClusterTestCase):
 
 
 class SlowWorkerLossTest(ClusterTestCase):
+    def test_the_loss_of_a_zone_keeps_the_checkpoint(self) -> None:
+        coordinator = self.start_coordinator(4)
+        workers = []
+        for index in range(4):  # Without zones, ranks 0 and 2 would hold each other's copies.
+            self.wait_for_status(f"workers: {index}")
+            workers.append(self.start_worker(index, f"--zone=rack{index % 2}"))
+        coordinator.wait_for_log(CHECKPOINT)
+        for worker in workers[::2]:
+            worker.kill_process()
+        self.assert_undisturbed_results(coordinator, 1)
+        self.assertEqual(coordinator.log.count("starts at 0us"), 1, coordinator.log)
+
+    def test_killed_local_workers_are_restarted(self) -> None:
+        coordinator = self.start_spray(
+            *("run", "job.toml", "--output=out", "--workers=2", "--threads=1"),
+            "--checkpoint-interval=100ms",
+        )
+        coordinator.wait_for_log("checkpoint 1 at")
+        for process_id in re.findall(r"pid (\d+)", self.run_spray("status", "out")):
+            os.kill(int(process_id), signal.SIGKILL)
+        coordinator.wait_for_log(RESUMED_EPOCH)
+        self.assert_undisturbed_results(coordinator, 1)
+
     def test_a_spare_takes_over_from_a_killed_local_worker(self) -> None:
         coordinator = self.start_spray(
             *("run", "job.toml", "--output=out", "--workers=7", "--threads=1"),
@@ -119,8 +142,8 @@ class SlowWorkerLossTest(ClusterTestCase):
         self.assert_undisturbed_results(coordinator, 1)
 
     def test_the_run_stops_without_workers_and_resumes(self) -> None:
-        coordinator = self.start_coordinator(2, SHORT_TIMEOUT)
         workers = self.start_workers(2)
+        coordinator = self.start_coordinator(2, SHORT_TIMEOUT, "--join-timeout=5s")
         coordinator.wait_for_log(CHECKPOINT)
         for worker in workers:
             worker.kill_process()
@@ -243,6 +266,20 @@ class SlowCoordinatorLossTest(ClusterTestCase):
         coordinator = self.start_coordinator(3, "--resume")
         coordinator.wait_for_log(RESUMED_EPOCH)
         self.assert_undisturbed_results(coordinator, 1)
+
+    def test_workers_outlive_sigterm_and_try_each_address(self) -> None:
+        coordinator = self.start_coordinator(2)
+        next_address = f"127.0.0.1:{self.reserve_port()}"
+        join = f"{next_address},{self.address}"
+        workers = [self.start_worker(index, join=join) for index in range(2)]
+        coordinator.wait_for_log(CHECKPOINT)
+        coordinator.send_signal(signal.SIGTERM)
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+        self.address = next_address
+        coordinator = self.start_coordinator(2, "--resume")
+        coordinator.wait_for_log(RESUMED_EPOCH)
+        self.assert_undisturbed_results(coordinator, 1)
+        self.assertEqual([worker.wait_for_exit() for worker in workers], [0, 0])
 
     def test_local_workers_resume_in_another_number(self) -> None:
         arguments = ("run", "job.toml", "--output=out", "--checkpoint-interval=100ms")

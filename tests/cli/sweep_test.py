@@ -389,8 +389,8 @@ class SlowSweepFailureTest(SweepTestCase):
 
     def test_a_sweep_without_workers_stops_with_status_3(self) -> None:
         self.sweep_options = ENDLESS_SWEEP
-        coordinator = self.start_sweep(1, "--worker-timeout=300ms")
         worker = self.start_worker(0)
+        coordinator = self.start_sweep(1, "--worker-timeout=300ms", "--join-timeout=5s")
         coordinator.wait_for_log("epoch 1 starts")
 
         worker.kill_process()

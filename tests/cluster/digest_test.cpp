@@ -33,7 +33,7 @@ CoordinatorResult run_on_workers(const engine::Model& model,
   std::vector<std::future<void>> workers;
   for (std::uint32_t index = 0; index < worker_count; ++index) {
     WorkerOptions worker_options;
-    worker_options.coordinator_address = *options.listen_address;
+    worker_options.coordinator_addresses = {*options.listen_address};
     worker_options.thread_count = 1 + index % 2;
     worker_options.state_directory = directory.get_path() / std::to_string(index);
     workers.push_back(std::async(std::launch::async, run_worker, worker_options));

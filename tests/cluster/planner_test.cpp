@@ -317,7 +317,25 @@ TEST(StartPolicyTest, RecoversAtOnceButLetsReturningWorkersGather) {
   policy.handle_join(1);
   EXPECT_EQ(policy.advance_time(200ms, false), StartDecision::kWait);
   EXPECT_EQ(policy.advance_time(400ms, false), StartDecision::kStartIfPossible);
-  EXPECT_EQ(policy.advance_time(5s, false), StartDecision::kStartOrFail);
+  EXPECT_EQ(policy.advance_time(99s, false), StartDecision::kStartIfPossible);
+  EXPECT_EQ(policy.advance_time(1s, false), StartDecision::kStartOrFail);
+}
+
+TEST(PlanTest, CopiesSpreadEvenlyOverTheOtherZone) {
+  Plan plan;
+  plan.routing.owner_count = 8;
+  for (std::uint64_t id = 0; id < 8; ++id) {
+    plan.members.push_back({id, id, id, {}, {}, 0, /*zone_id=*/id % 2});
+  }
+  std::set<std::uint32_t> first_targets;
+  for (std::uint32_t member = 0; member < 8; ++member) {
+    const std::vector<std::uint32_t> targets = plan.list_copy_targets(member);
+    ASSERT_EQ(targets.size(), 3);
+    EXPECT_NE(targets[0] % 2, member % 2);
+    EXPECT_NE(targets[1] % 2, member % 2);
+    first_targets.insert(targets[0]);
+  }
+  EXPECT_EQ(first_targets.size(), 8);
 }
 
 }  // namespace

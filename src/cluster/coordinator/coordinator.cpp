@@ -289,6 +289,7 @@ class Coordinator {
                                  directory_->get_writer().get_finished_step_count(),
                                  directory_->get_scenario().job.step_count));
     }
+    local_workers_.restart_killed_workers();
     if (!driver_->is_running()) {
       start_epoch_if_ready(now);
       return;
@@ -317,12 +318,11 @@ class Coordinator {
 
   void start_epoch_if_ready(Clock::time_point now) {
     const std::size_t connected_count = membership_.get_connected_count();
-    const std::size_t running_count = local_workers_.count_running_workers();
-    const bool is_complete =
-        options_.worker_group != nullptr
-            ? is_group_complete_
-            : connected_count >=
-                  (options_.is_self_contained() ? running_count : options_.expected_worker_count);
+    const bool is_complete = options_.worker_group != nullptr
+                                 ? is_group_complete_
+                                 : connected_count >= (options_.is_self_contained()
+                                                           ? local_workers_.count_expected_workers()
+                                                           : options_.expected_worker_count);
     const StartDecision decision = start_policy_.advance_time(kTickInterval, is_complete);
     if (decision == StartDecision::kWait) {
       return;
@@ -343,7 +343,7 @@ class Coordinator {
     if (!has_started() && is_complete && connected_count != 0) {
       throw RunError(problem + "; add workers, and pass --resume");
     }
-    if (!has_started() && !is_complete) {
+    if (!is_complete) {
       problem = fmt::format("--join-timeout of {:g} s has passed, and {}",
                             Seconds(options_.join_timeout).count(), problem);
     }
@@ -373,6 +373,9 @@ class Coordinator {
       return;
     }
     local_workers_.stop_workers();
+    if (!error.empty() && options_.expects_successor()) {
+      return;
+    }
     const RemoveRunImages removal{directory_->get_record().run_id};
     final_orders_ =
         error.empty()

@@ -34,6 +34,8 @@ struct CoordinatorOptions {
   Milliseconds join_timeout = kDefaultJoinTimeout;
   std::function<void(const engine::Progress&)> handle_progress;  // Optional.
   const std::atomic<bool>* interrupt_flag = nullptr;             // Optional.
+  // After an interrupt: whether the workers should wait for the next coordinator, and not exit.
+  std::function<bool()> expects_successor = [] { return false; };
   // Optional, and together. The run then serves attached clients until it is interrupted.
   std::function<std::unique_ptr<ClientService>()> make_client_service;
   std::function<void(const Address&)> announce_address;

@@ -54,18 +54,28 @@ void LocalWorkers::start_worker() {
   }
 }
 
-std::size_t LocalWorkers::count_running_workers() {
+void LocalWorkers::reap_workers() {
   std::erase_if(process_ids_, [this](pid_t process_id) {
     int status = 0;
     const pid_t result = waitpid(process_id, &status, WNOHANG);
     killed_count_ += result > 0 && WIFSIGNALED(status) ? 1 : 0;
     return result != 0;
   });
-  return process_ids_.size();
+}
+
+std::size_t LocalWorkers::count_expected_workers() {
+  reap_workers();
+  return process_ids_.size() + killed_count_;
 }
 
 void LocalWorkers::restart_killed_workers() {
-  count_running_workers();
+  constexpr std::chrono::milliseconds kRestartInterval{250};
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_restart_time_) {
+    return;
+  }
+  next_restart_time_ = now + kRestartInterval;
+  reap_workers();
   if (killed_count_ != 0) {
     log_event(fmt::format("restarting {} local workers that a signal has ended", killed_count_));
   }

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -25,23 +26,24 @@ class LocalWorkers {
   void start_workers(std::uint32_t count, std::vector<std::string> arguments,
                      const std::string& secret, const AnchoredPath& working_directory);
 
-  // Also reaps the children that have exited.
-  std::size_t count_running_workers();
-  // The reaped ones that a signal has ended, and that are not restarted yet.
-  [[nodiscard]] std::size_t get_killed_count() const { return killed_count_; }
+  // Those that run or will be restarted.
+  std::size_t count_expected_workers();
 
-  // Call on the main thread. Throws std::system_error.
+  // Replaces the children that a signal has ended, at most four times a second. Call often, on the
+  // main thread. Throws std::system_error.
   void restart_killed_workers();
 
   void stop_workers();
 
  private:
   void start_worker();
+  void reap_workers();
 
   std::optional<ProgramCall> call_;
   AnchoredPath working_directory_;
   std::vector<pid_t> process_ids_;
-  std::size_t killed_count_ = 0;
+  std::size_t killed_count_ = 0;  // Reaped after a signal, and not restarted yet.
+  std::chrono::steady_clock::time_point next_restart_time_;
 };
 
 }  // namespace spray::cluster

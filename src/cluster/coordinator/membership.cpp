@@ -134,8 +134,8 @@ Liveness Membership::get_liveness(const WorkerRecord& worker) const {
 
 PlanMember Membership::make_plan_member(const WorkerRecord& worker) const {
   const WorkerDescription& description = worker.description;
-  return {description.id, description.machine_id, description.storage_id, description.address,
-          get_liveness(worker)};
+  return {description.id,       description.machine_id, description.storage_id, description.address,
+          get_liveness(worker), /*prefault_size=*/0,    description.zone_id};
 }
 
 void Membership::quarantine_worker(WorkerRecord& worker, bool is_flapping, Clock::time_point now) {

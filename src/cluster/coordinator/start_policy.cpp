@@ -1,13 +1,14 @@
 #include "cluster/coordinator/start_policy.hpp"
 
+#include <algorithm>
+
 namespace spray::cluster {
 namespace {
 
 // Machines tend to fail together: one plan serves the losses that are closer than this.
 constexpr Milliseconds kLossSettleDuration{100};
 
-// How long a run waits for missing workers: at its start, after the last join; later, after a loss
-// that leaves too little memory.
+// How long a run waits after the last join for workers that are missing at its start.
 constexpr int kAbsenceLimitInTimeouts = 5;
 
 }  // namespace
@@ -31,7 +32,8 @@ void StartPolicy::handle_start() {
 StartDecision StartPolicy::advance_time(Milliseconds tick, bool is_complete) {
   time_ += tick;
   const Milliseconds absence_limit = kAbsenceLimitInTimeouts * worker_timeout_;
-  if (time_ >= (has_started_ ? absence_limit : join_timeout_)) {
+  // A short `join_timeout_` is meant for the start, and must not end a run whose workers reconnect.
+  if (time_ >= (has_started_ ? std::max(absence_limit, join_timeout_) : join_timeout_)) {
     return StartDecision::kStartOrFail;
   }
   if (last_loss_time_ && time_ < *last_loss_time_ + kLossSettleDuration) {

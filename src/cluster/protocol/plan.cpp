@@ -24,6 +24,34 @@ std::vector<std::uint32_t> list_dedicated_holders(const Plan& plan) {
   return kMaxOwnersPerSpare * spares.size() >= owner_count ? spares : holders;
 }
 
+// The members outside the zone of `member`, in the order in which it asks them for a copy. The
+// members of a zone start at different indices, so that the copies spread evenly.
+std::vector<std::uint32_t> list_other_zone_members(const Plan& plan, std::uint32_t member,
+                                                   const std::vector<std::uint32_t>& holders) {
+  const auto is_in_other_zone = [&](std::uint32_t other) {
+    return plan.members[other].zone_id != plan.members[member].zone_id;
+  };
+  std::vector<std::uint32_t> candidates;
+  std::size_t index_in_zone = 0;
+  for (std::uint32_t other = 0; other < plan.members.size(); ++other) {
+    if (is_in_other_zone(other)) {
+      candidates.push_back(other);
+    } else if (other < member) {
+      ++index_in_zone;
+    }
+  }
+  if (std::ranges::any_of(holders, is_in_other_zone)) {
+    std::erase_if(candidates,
+                  [&](std::uint32_t other) { return !std::ranges::binary_search(holders, other); });
+  }
+  if (!candidates.empty()) {
+    const std::size_t first_index =
+        (plan.members[member].zone_id % candidates.size() + index_in_zone) % candidates.size();
+    std::ranges::rotate(candidates, candidates.begin() + static_cast<std::ptrdiff_t>(first_index));
+  }
+  return candidates;
+}
+
 }  // namespace
 
 const Replica* Plan::find_replica(std::uint32_t id) const {
@@ -65,16 +93,24 @@ std::vector<std::uint32_t> Plan::list_copy_targets(std::uint32_t member) const {
   const std::uint32_t first_target =
       holders.empty() ? member + member_count / 2 : holders[member % holders.size()];
   std::vector<std::uint32_t> targets;
+  const auto add_target = [&](std::uint32_t target, std::size_t max_count) {
+    const auto shares_storage = [&](std::uint32_t other) {
+      return members[other].storage_id == members[target].storage_id;
+    };
+    if (targets.size() < max_count && !shares_storage(member) &&
+        std::ranges::none_of(targets, shares_storage)) {
+      targets.push_back(target);
+    }
+  };
+  // The last target may be in any zone, in case the first two fail together.
+  for (const std::uint32_t target : list_other_zone_members(*this, member, holders)) {
+    add_target(target, kMaxTargetCount - 1);
+  }
   for (const bool allows_same_machine : {false, true}) {
     for (std::uint32_t offset = 0; offset < member_count; ++offset) {
       const std::uint32_t target = (first_target + offset) % member_count;
-      const auto shares_storage = [&](std::uint32_t other) {
-        return members[other].storage_id == members[target].storage_id;
-      };
-      if (targets.size() < kMaxTargetCount && !shares_storage(member) &&
-          std::ranges::none_of(targets, shares_storage) &&
-          (allows_same_machine || members[target].machine_id != members[member].machine_id)) {
-        targets.push_back(target);
+      if (allows_same_machine || members[target].machine_id != members[member].machine_id) {
+        add_target(target, kMaxTargetCount);
       }
     }
   }

@@ -22,11 +22,12 @@ struct WorkerDescription {
   std::uint64_t memory_size = 0;  // Available on its machine before it owned leaves.
   double thread_speed = 0.0;      // 0, the slowest, on the coordinator's machine.
   double steal_share = 0.0;       // See StealMeter. The coordinator updates it from the reports.
+  std::uint64_t zone_id = 0;      // Equal for the machines of one failure domain.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(id, machine_id, storage_id, address, process_id, thread_count, memory_size,
-            thread_speed, steal_share);
+            thread_speed, steal_share, zone_id);
   }
 };
 
@@ -57,10 +58,11 @@ struct PlanMember {
   Address address;
   Liveness liveness;
   std::uint64_t prefault_size = 0;  // Bytes of its heap to touch before the first round.
+  std::uint64_t zone_id = 0;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(id, machine_id, storage_id, address, liveness, prefault_size);
+    archive(id, machine_id, storage_id, address, liveness, prefault_size, zone_id);
   }
 };
 
@@ -135,7 +137,8 @@ struct Plan {
   // The current owners by rank, then the other members.
   [[nodiscard]] std::vector<std::uint32_t> list_members_by_rank() const;
 
-  // The members that `member` asks to store a copy of its images, best first.
+  // The members that `member` asks to store a copy of its images, best first: in another zone, on
+  // another machine, in another directory.
   [[nodiscard]] std::vector<std::uint32_t> list_copy_targets(std::uint32_t member) const;
 
   // Throws RunError if an index is out of range.

@@ -25,8 +25,6 @@ using cluster::StartDecision;
 
 constexpr Milliseconds kTickInterval{20};
 
-constexpr Milliseconds kWorkerRestartInterval{250};
-
 // A run polls for its workers, which it gets once the tick's other runs have started.
 constexpr int kMaxStartsPerTick = 16;
 
@@ -158,10 +156,7 @@ class SweepCoordinator {
       return;
     }
     // The kernel kills the workers of a run that exhausts the memory, and the other runs may fit.
-    if (Clock::now() >= next_restart_time_) {
-      local_workers_.restart_killed_workers();
-      next_restart_time_ = Clock::now() + kWorkerRestartInterval;
-    }
+    local_workers_.restart_killed_workers();
     for (auto& [index, entry] : runs_) {
       poll_run(index, entry);
     }
@@ -224,11 +219,9 @@ class SweepCoordinator {
   // While no run is in progress, the sweep waits for workers as a run does between two epochs.
   void start_first_runs() {
     const std::size_t worker_count = pool_.get_worker_count();
-    const std::size_t running_count = local_workers_.count_running_workers();
-    const bool is_complete =
-        worker_count >= (options_.cluster.is_self_contained()
-                             ? running_count + local_workers_.get_killed_count()
-                             : options_.cluster.expected_worker_count);
+    const bool is_complete = worker_count >= (options_.cluster.is_self_contained()
+                                                  ? local_workers_.count_expected_workers()
+                                                  : options_.cluster.expected_worker_count);
     const StartDecision decision = start_policy_.advance_time(kTickInterval, is_complete);
     if (decision == StartDecision::kWait) {
       return;
@@ -477,6 +470,9 @@ class SweepCoordinator {
       }
       report::remove_local_images(directory_.get_path(), run_ids);
     }
+    if (!is_complete && options_.cluster.expects_successor()) {
+      return;
+    }
     gateway_.dismiss_workers(is_complete ? "" : stop_reason_.value_or("a run of the sweep failed"));
     // If a resumed sweep has no run left, its workers still wait for the coordinator that died.
     const std::size_t expected_count =
@@ -546,7 +542,6 @@ class SweepCoordinator {
 
   Clock::time_point next_tick_time_;
   Clock::time_point next_table_time_;
-  Clock::time_point next_restart_time_;
   std::optional<Clock::time_point> first_start_time_;
   std::size_t released_count_ = 0;  // Of `runs_`: those that only have their output left.
   std::size_t max_output_backlog_ = kMinOutputBacklog;

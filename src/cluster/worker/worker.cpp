@@ -27,12 +27,15 @@ std::filesystem::path choose_state_directory(const WorkerOptions& options) {
              : options.state_directory;
 }
 
+bool joins_through_loopback(const WorkerOptions& options) {
+  return std::ranges::all_of(options.coordinator_addresses, is_loopback_host, &Address::host);
+}
+
 // The coordinator publishes the source address of the worker's connection, and the resolver chooses
 // its family, so a worker listens on both families if the kernel has them.
 Address choose_listen_address(const WorkerOptions& options) {
-  const bool is_local =
-      options.secret.empty() ||
-      (options.advertised_host.empty() && is_loopback_host(options.coordinator_address.host));
+  const bool is_local = options.secret.empty() ||
+                        (options.advertised_host.empty() && joins_through_loopback(options));
   return options.listen_address.value_or(Address{is_local ? "127.0.0.1" : get_wildcard_host(), 0});
 }
 
@@ -45,10 +48,11 @@ class Worker {
     description_.id = generate_id();
     description_.machine_id = get_machine_id();
     description_.storage_id = images_.get_store().get_storage_id();
+    description_.zone_id = compute_checksum(serialize_values(options.zone));
     description_.process_id = static_cast<std::uint32_t>(getpid());
     description_.thread_count = options.thread_count;
     description_.memory_size = get_available_memory_size();
-    if (!is_loopback_host(options.coordinator_address.host)) {
+    if (!joins_through_loopback(options)) {
       description_.thread_speed = measure_thread_speed(kBenchmarkDuration);
       steal_meter_.add_sample();
       description_.steal_share = steal_meter_.get_share();
@@ -142,18 +146,25 @@ class Worker {
         }
       });
     };
-    coordinator_ = network_.connect_to(options_.coordinator_address, kJoinLiveness,
-                                       {queue_order, queue_close});
+    coordinator_ = network_.connect_to(options_.coordinator_addresses[address_index_],
+                                       kJoinLiveness, {queue_order, queue_close});
     coordinator_->send_message(encode_message<CoordinatorRequest>(
         JoinRequest{description_, images_.get_store().list_images(), can_leave_loopback_,
                     Bytes(kJoinPaddingSize)}));
   }
 
   void handle_close(CloseReason reason, const std::string& description) {
-    const std::string message = fmt::format(
-        "coordinator {}: {}", format_address(options_.coordinator_address), description);
-    if (reason == CloseReason::kRefused) {
+    const std::string message =
+        fmt::format("coordinator {}: {}",
+                    format_address(options_.coordinator_addresses[address_index_]), description);
+    const std::size_t address_count = options_.coordinator_addresses.size();
+    refusal_count_ = reason == CloseReason::kRefused ? refusal_count_ + 1 : 0;
+    if (refusal_count_ == address_count) {
       throw InputError(message);
+    }
+    // A coordinator that has closed the connection may be alive, so its address is tried first.
+    if (!is_accepted_ || reason == CloseReason::kTimeout) {
+      address_index_ = (address_index_ + 1) % address_count;
     }
     leave_run();
     run_id_ = 0;  // The next coordinator may end another run, and this one's images must stay.
@@ -161,10 +172,10 @@ class Worker {
       throw RunError(fmt::format("{}; --join-timeout of {:g} s has passed", message,
                                  Seconds(options_.join_timeout).count()));
     }
-    if (join_delay_ == kMinJoinDelay) {
+    if (attempt_count_++ < address_count) {
       log_event(fmt::format("{}; trying again", message));
     }
-    timer_deadline_ = Clock::now() + join_delay_;
+    timer_deadline_ = Clock::now() + join_delay_ / static_cast<int>(address_count);
     join_delay_ = std::min(2 * join_delay_, kMaxJoinDelay);
   }
 
@@ -184,6 +195,7 @@ class Worker {
     if (std::exchange(is_accepted_, false)) {
       join_deadline_ = Clock::now() + options_.join_timeout;
       join_delay_ = kMinJoinDelay;
+      attempt_count_ = refusal_count_ = 0;
     }
     ++session_;
     scenario_.reset();
@@ -308,7 +320,10 @@ class Worker {
   bool is_accepted_ = false;          // The coordinator has answered on this connection.
   Clock::time_point timer_deadline_;  // Of the next attempt to join, or the next progress report.
   Clock::time_point join_deadline_ = Clock::now() + options_.join_timeout;
-  Milliseconds join_delay_ = kMinJoinDelay;
+  Milliseconds join_delay_ = kMinJoinDelay;  // Between two attempts at one address.
+  std::size_t address_index_ = 0;            // Into WorkerOptions::coordinator_addresses.
+  std::size_t attempt_count_ = 0;            // Failed ones, since a coordinator last answered.
+  std::size_t refusal_count_ = 0;            // Consecutive ones.
 
   std::shared_ptr<const Scenario> scenario_;  // Set while this worker is a member of a run.
   std::uint64_t run_id_ = 0;

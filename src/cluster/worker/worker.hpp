@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "net/channel/address.hpp"
 #include "net/channel/channel.hpp"
@@ -21,7 +22,8 @@ struct HangPolicy {
 };
 
 struct WorkerOptions {
-  Address coordinator_address;
+  std::vector<Address> coordinator_addresses;  // Tried in turn. Not empty.
+  std::string zone;                            // Names the failure domain.
   // Default: any port, on loopback if the coordinator is there and else on every interface.
   std::optional<Address> listen_address;
   // Default: the listen address if it is specific, else the one that the coordinator sees.
