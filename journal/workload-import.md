@@ -13,7 +13,7 @@ The format has no specification beyond its reader. These points come from SimAI 
 | --- | --- | --- |
 | The output | A matrix with triggers would have 27 million rows for the 9,216-GPU file, and nobody could edit it | 1,156 blocks, with collectives as patterns |
 | Groups inside a pipeline stage | One block for each stage multiplies the blocks by 12, and a blocking collective could then pass the limit of 4,096 | A `stride` key |
-| The pipeline | A real 1F1B schedule needs blocks for each stage, about 14,000, and the file does not mark its virtual stages | All stages in step, with evenly spaced transfers. The bubble, 11/192 of the iteration by SimAI's formula, is left out |
+| The pipeline | See below | Time slots, with one block for the stages that do the same in a slot |
 | m ranks of a group on one host | SimAI's flat rings send (n - 1)/n of the buffer out of a host, in n - 1 rounds | Rings over the h hosts: (h - 1)/h, in h - 1 rounds. That is 0.8% fewer bytes for the 384 data-parallel ranks, and 43% fewer for 8 ranks on 2 hosts |
 | Time inside a host | The file has no rate for it | None, unless `--intra-host-rate` gives one |
 
@@ -21,3 +21,24 @@ Blocks were first named after their line, so a title above the header changed th
 
 The whole 9,216-GPU file has 304 billion packets and was not run. With every size cut to 4 KiB, its 1,156 blocks and 27 million writes took 71 s on 4 threads and 4.1 GiB,
 and ended 17 us after the ideal 4.55 s.
+
+## Fill and drain
+
+All stages first ran in step, with evenly spaced transfers around a ring. That left out the bubble: 4 stages and 2 microbatches of 1 ms in
+each pass took 4.09 ms, where (2 + 4 - 1) x 2 = 10 ms is the least. The bubble is 5.7% in the published file, so I had taken it for small; it grows as microbatches get fewer.
+
+| Option | Blocks for the 9,216-GPU file | The small case |
+| --- | --- | --- |
+| All stages in step (before) | 1,156 | 4.09 ms |
+| Add SimAI's bubble as compute | 1,156 | Not built: a slow stage would delay no other, and the fabric would never be partly idle |
+| Blocks for each stage | About 14,000, above the limit of 4,096 | Not built |
+| Stage s one slot behind stage s - 1; stages with equal rows and elapsed time share a block (chosen) | 1,606; 3,552 with `ga` raised from 24 to 64 | 10.14 ms |
+
+Blocks are no barriers, so sharing one adds no wait. The ring needed `wrap = false`, since only the virtual stages send from the last stage to the first.
+
+- Sharing needs equal tasks. An even split of all 1,789 rows into 192 tasks drifts against the layers, and hardly two are equal. Without the 6 gradient and
+  7 optimizer rows, 1,776 = 24 x 74 remain.
+- `compute` only delays a post. The last stage posts nothing in the forward pass, so the wait for its next input would have dropped its compute time. That is harmless for equal tasks,
+  but loses the longest task's excess otherwise. It now ends each task with a write of 0 bytes.
+- The published file on 384 GPUs with every size cut to 4 KiB went from 4,550 to 5,004 ms, or 10% and not 5.7%: each further stage adds the longest task, and
+  the first microbatch's embedding has a weight gradient of 15 ms.

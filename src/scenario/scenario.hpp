@@ -67,6 +67,7 @@ struct TrafficBlock {
   HostPlacement placement = HostPlacement::kContiguous;
   std::uint32_t stride = 0;  // Between the hosts of a strided group; 0: the number of groups.
   bool is_reversed = false;  // A ring writes to the previous host.
+  bool wraps = true;         // The last host of a ring writes to the first.
   double skew = 0.0;
   std::uint32_t write_count = 1;
   bool overlaps = false;          // The `write_count` writes of a connection target one buffer.
@@ -105,8 +106,8 @@ struct TrafficBlock {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(name, pattern, min_size, max_size, hosts, group_size, placement, stride, is_reversed,
-            skew, write_count, overlaps, round_count, start, jitter, predecessors, compute, window,
-            priority, sender_count, receiver, trigger_count, listed_writes);
+            wraps, skew, write_count, overlaps, round_count, start, jitter, predecessors, compute,
+            window, priority, sender_count, receiver, trigger_count, listed_writes);
   }
 };
 

@@ -23,7 +23,7 @@ using enum TrafficPattern;
 constexpr auto kTrafficKeys =
     make_names("pattern", "size", "hosts", "group_size", "placement", "skew", "writes", "overlap",
                "rounds", "start", "jitter", "senders", "receiver", "file", "format", "start_unit",
-               "name", "after", "compute", "window", "priority", "stride", "reverse");
+               "name", "after", "compute", "window", "priority", "stride", "reverse", "wrap");
 
 std::string parse_block_name(const TableReader& table) {
   const std::optional<ValueReader> value = table.find_value("name");
@@ -99,6 +99,10 @@ void check_applicable_keys(const TableReader& table, const FabricConfig& fabric,
   require("group_size", has_groups || block.group_size == defaults.group_size);
   require("placement", has_groups || block.placement == defaults.placement);
   require("reverse", block.is_ring() || !block.is_reversed);
+  require("wrap", pattern == kRing || block.wraps);
+  if (!block.wraps && block.round_count > 1 && pattern == kRing) {
+    table.throw_error("wrap", "a ring with more than 1 round must wrap");
+  }
   require("skew", pattern == kAllToAll || block.skew == defaults.skew);
   require("window", pattern == kAllToAll || block.window == defaults.window);
   require("rounds", pattern == kRing || block.round_count == defaults.round_count);
@@ -198,6 +202,7 @@ TrafficBlock parse_traffic_block(const TableReader& table, const Topology& topol
   table.read_enum("placement", block.placement);
   table.read_integer("stride", block.stride, 0, kMaxNicCount);
   table.read_boolean("reverse", block.is_reversed);
+  table.read_boolean("wrap", block.wraps);
   if (const auto skew = table.find_value("skew")) {
     block.skew = skew->read_number(0.0, kMaxSkew);
   }

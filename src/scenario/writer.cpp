@@ -148,6 +148,9 @@ void write_optional_keys(TomlWriter& writer, const Scenario& scenario, const Tra
   if (block.is_reversed) {
     writer.write_literal("reverse", true);
   }
+  if (!block.wraps) {
+    writer.write_literal("wrap", false);
+  }
   if (!block.predecessors.empty()) {
     std::vector<std::string> names;
     names.reserve(block.predecessors.size());

@@ -9,6 +9,7 @@ namespace spray::aicb {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -38,6 +39,18 @@ std::map<NicId, std::uint64_t> sum_sizes(const Scenario& scenario, std::uint32_t
   std::map<NicId, std::uint64_t> sizes;
   for (const workload::PlannedWrite& write : writes) {
     sizes[write.destination] += write.size;
+  }
+  return sizes;
+}
+
+// The destination and the bytes of each block in which `nic` sends any, in the scenario's order.
+std::vector<std::pair<NicId, std::uint64_t>> list_sizes(const Scenario& scenario, NicId nic) {
+  std::vector<std::pair<NicId, std::uint64_t>> sizes;
+  for (std::uint32_t block = 0; block < scenario.traffic.size(); ++block) {
+    if (scenario.traffic[block].hosts.contains(nic / scenario.fabric.nics_per_host)) {
+      std::ranges::copy_if(sum_sizes(scenario, block, nic), std::back_inserter(sizes),
+                           [](const auto& size) { return size.second != 0; });
+    }
   }
   return sizes;
 }
@@ -72,12 +85,10 @@ TEST(ConverterTest, BuildsTheGroupsOfEachParallelism) {
                             {"a -1 0 ALLTOALL_EP 800 0 ALLREDUCE 999 0 ALLGATHER 1600 0",
                              "b -1 0 NONE 0 0 NONE 0 0 REDUCESCATTER_DP_EP 3200 0"}));
 
-  ASSERT_EQ(scenario.traffic.size(), 5);
-  EXPECT_THAT(sum_sizes(scenario, 0, 33), ElementsAre(Pair(41, 4 * 800 / 8)));
-  EXPECT_THAT(sum_sizes(scenario, 1, 33), ElementsAre(Pair(65, 500)));
-  EXPECT_THAT(sum_sizes(scenario, 2, 33), ElementsAre(Pair(1, 500)));
-  EXPECT_THAT(sum_sizes(scenario, 3, 33), ElementsAre(Pair(49, 3200 / 2)));
-  EXPECT_THAT(sum_sizes(scenario, 4, 57), ElementsAre(Pair(33, 1600 * 15 / 16 / 4)));
+  EXPECT_THAT(list_sizes(scenario, 33),
+              ElementsAre(Pair(41, 4 * 800 / 8), Pair(65, 500), Pair(49, 3200 / 2),
+                          Pair(41, 1600 * 15 / 16 / 4), Pair(1, 500)));
+  EXPECT_THAT(list_sizes(scenario, 57), Contains(Pair(33, 1600 * 15 / 16 / 4)));
 }
 
 TEST(ConverterTest, AnAllReduceSendsTheBytesOfARingThroughAllRanks) {

@@ -1,5 +1,7 @@
 """Imported workloads and dependent traffic, from the command line."""
 
+from typing import Any
+
 from cli_testing import CliTestCase
 
 WORKLOAD = """\ufeffHYBRID_TRANSFORMER_FWD_IN_BCKWD model_parallel_NPU_group: 8 checkpoints: 0\r
@@ -38,6 +40,43 @@ class ImportTest(CliTestCase):
             self.assertIn(expected_text, message)
         actual_files = {path: path.read_bytes() for path in self.directory.iterdir()}
         self.assertEqual(actual_files, expected_files)
+
+
+class PipelineTest(CliTestCase):
+    def run_pipeline(self, stages: int, virtual_stages: int, task_times_ms: list[int]) -> Any:
+        """Each stage has two hosts. Each task takes its time in both passes."""
+        rows = ["gradients -1 0 NONE 0 0 NONE 0 0 ALLREDUCE 4096 0"]
+        for time in task_times_ms:
+            rows.append(f"layer -1 {time}000000 NONE 0 {time}000000 NONE 0 0 NONE 0 0")
+        header = (
+            f"HYBRID_TRANSFORMER model_parallel_NPU_group: 1 pp: {stages} vpp: {virtual_stages} "
+            f"ga: {len(task_times_ms) // virtual_stages} all_gpus: {2 * stages} pp_comm: 1000"
+        )
+        self.write_file("model.txt", "\n".join([header, str(len(rows)), *rows]))
+        options = ("--gpus-per-host=1", "--output=model.toml", "--overwrite")
+        self.run_spray("import", "aicb", "model.txt", *options)
+        self.compute_digest("model.toml")
+        return self.read_summary("last")
+
+    def test_a_step_includes_the_fill_and_the_drain(self) -> None:
+        for stages, virtual_stages, task_times_ms, expected_pass_ms in [
+            (4, 1, [1, 1], 2 + 3),
+            (2, 1, [1], 1 + 1),
+            (3, 1, [1, 5, 1, 1], 8 + 2 * 5),  # Each further stage adds the longest task.
+            (4, 2, [1] * 16, 16 + 3),  # Virtual stages shorten the bubble.
+            (4, 3, [1] * 6, 3 * 4 + 1),  # With few microbatches, the first stage idles.
+        ]:
+            with self.subTest(stages=stages, task_times_ms=task_times_ms):
+                summary = self.run_pipeline(stages, virtual_stages, task_times_ms)
+
+                for key in ("slowest_ns", "ideal_ns"):
+                    excess_ns = summary["steps"][0][key] - 2_000_000 * expected_pass_ms
+                    self.assertTrue(0 < excess_ns < 500_000, excess_ns)
+                # A microbatch crosses each boundary between virtual stages once in each pass.
+                microbatches = len(task_times_ms) // virtual_stages
+                transfer_count = 2 * microbatches * (stages * virtual_stages - 1)
+                expected_size = 2 * (1000 * transfer_count + 4096 * stages)
+                self.assertEqual(summary["writes"]["ok_bytes"], expected_size)
 
 
 class TriggerTest(CliTestCase):

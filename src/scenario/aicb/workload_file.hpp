@@ -29,6 +29,8 @@ struct Phase {
   Operation operation = Operation::kNone;
   Parallelism parallelism = Parallelism::kTensor;
   std::uint64_t size = 0;  // Of each GPU's whole buffer.
+
+  bool operator==(const Phase&) const = default;
 };
 
 struct Layer {

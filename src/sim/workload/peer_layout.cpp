@@ -119,7 +119,9 @@ std::vector<PeerEdge> draw_incast(const TrafficBlock& block, const Topology& top
 }  // namespace
 
 PeerLayout::PeerLayout(const TrafficBlock& block, const Topology& topology, std::uint64_t seed)
-    : is_ring_(block.is_ring()), nics_per_host_(topology.get_config().nics_per_host) {
+    : is_ring_(block.is_ring()),
+      wraps_(block.wraps),
+      nics_per_host_(topology.get_config().nics_per_host) {
   std::vector<PeerEdge> edges;
   switch (block.pattern) {
     case TrafficPattern::kAllToAll:
@@ -193,7 +195,13 @@ HostGroup PeerLayout::get_group(std::uint32_t position) const {
 
 std::uint32_t PeerLayout::get_edge_count(std::uint32_t member, EdgeDirection direction) const {
   if (has_groups()) {
-    const std::uint32_t peer_count = get_group(member / nics_per_host_).size - 1;
+    const std::uint32_t position = member / nics_per_host_;
+    const HostGroup group = get_group(position);
+    const std::uint32_t peer_count = group.size - 1;
+    if (!wraps_ &&
+        position - group.begin == (direction == EdgeDirection::kOutgoing ? peer_count : 0)) {
+      return 0;
+    }
     return is_ring_ ? std::min(peer_count, 1U) : peer_count;
   }
   const Adjacency& adjacency = get_adjacency(direction);

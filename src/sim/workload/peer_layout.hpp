@@ -63,6 +63,7 @@ class PeerLayout {
   void index_edges(std::vector<PeerEdge> edges, std::uint32_t nic_count);
 
   bool is_ring_;
+  bool wraps_;
   std::uint32_t nics_per_host_;
   std::uint32_t group_size_ = 0;
   std::vector<std::uint32_t> hosts_;  // By position.
