@@ -39,8 +39,23 @@ The header line chooses the separator. `1,500` and `1.500` can each be 1.5 or 15
 the thousands reading where a fraction would be invalid (`4,096` bytes), the decimal point in a
 comma-separated file, and otherwise refuses.
 
+**Two rules in place of detectors.** Hand-typed lists shift columns: an unquoted `65,536`, `64 MiB` between spaces, tabs that align, an index that the
+header omits. Each report got a detector that looked for a row's second reading and asked whether the other rows supported it. After 856 added lines, pandas' `to_csv(sep=" ")` with an index and an
+empty last cell was still read shifted, because it equals a valid file with a trailing space. No detector can separate equal files; the format had to lose one of them.
+
+| Option | Lines of the list reader | Known misreads |
+| --- | --- | --- |
+| Three detectors | 1,261 | Five forms from pandas |
+| The header's field count in each row; only the four columns between spaces (chosen) | 645 | A row with both an unquoted separator and an omitted cell, when no other row omits one |
+| Commas only | Not built | The same, and numpy's and spreadsheets' ordinary files are refused |
+
+The cost: rows that omit an ignored last cell, further columns between spaces and an unquoted `#N/A` label are now refused, each with its remedy.
+Strict equality also refused rows with a trailing comma. They are accepted only after a used column: after an ignored one, `1,10,65,536,0,` would hide its shift.
+`spray check` prints the first rows, which shows any remaining shift or wrong unit.
+
 ## Measurements
 
+- 111 machine-made variants of a 4-column and a 6-column list: the two rules accept the same 81 as the detectors, and misread none.
 - 44 machine-made variants of a list file and 28 of a scenario: none misread. The refusals are damaged
   cells, ambiguous numbers, full-width characters and Markdown fences, each with its line and value.
   No-break spaces as thousands separators were refused at first, and are now read.

@@ -46,6 +46,25 @@ void print_load(const engine::Model& model) {
   print_row("data packets", format_total(load.packet_count, step_count));
 }
 
+// Shows how each list was read, so that a shifted column or a wrong unit is noticed.
+void print_lists(const std::vector<TrafficBlock>& blocks) {
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    const TrafficBlock& block = blocks[index];
+    if (block.pattern == TrafficPattern::kList) {
+      print_row(fmt::format("traffic {}", index),
+                fmt::format("a list of {} writes, which starts with",
+                            format_count(block.listed_writes.size())));
+    }
+    for (const ListedWrite& write : block.list_preview.rows) {
+      print_row("",
+                fmt::format("NIC {} to NIC {}: {} bytes {}", write.source, write.destination,
+                            format_count(write.size),
+                            write.start_trigger == kNoTrigger ? "at " + format_duration(write.start)
+                                                              : "on a trigger"));
+    }
+  }
+}
+
 void print_faults(const std::vector<Fault>& faults) {
   print_row("faults", format_count(faults.size()));
   for (std::size_t index = 0; index < std::min(faults.size(), kMaxListedFaultCount); ++index) {
@@ -74,6 +93,7 @@ class CheckCommand : public Command {
     }
     print_fabric(model.topology);
     print_load(model);
+    print_lists(model.scenario.traffic);
     print_faults(model.scenario.faults);
     const std::uint32_t thread_count = scenario_options_.get_thread_count();
     const auto required_size =

@@ -30,10 +30,6 @@ void ListRowReader::check_row_size(std::size_t size) const {
   }
 }
 
-bool ListRowReader::is_nic_id(std::string_view text) const {
-  return parse_decimal(text).value_or(UINT64_MAX) < topology_->get_config().get_nic_count();
-}
-
 NicId ListRowReader::read_nic(const ListField& field) const {
   const std::uint32_t nic_count = topology_->get_config().get_nic_count();
   const std::uint64_t nic = parse_decimal(field.text).value_or(nic_count);

@@ -33,7 +33,6 @@ class ListRowReader {
   // Refuses a row of `size` bytes past the limit, before its fields take many times that memory.
   void check_row_size(std::size_t size) const;
 
-  [[nodiscard]] bool is_nic_id(std::string_view text) const;
   [[nodiscard]] NicId read_nic(const ListField& field) const;
   [[nodiscard]] std::uint64_t read_size(const ListField& field) const;
   [[nodiscard]] Picoseconds read_start(const ListField& field, Picoseconds unit) const;

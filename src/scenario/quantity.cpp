@@ -68,12 +68,6 @@ bool matches_unit(std::string_view text, const Unit& unit) {
                        : convert_to_lowercase(text) == convert_to_lowercase(unit.name);
 }
 
-bool contains_unit(std::span<const Unit> units, std::string_view name) {
-  return std::ranges::any_of(units, [&](const Unit& unit) {
-    return convert_to_lowercase(name) == convert_to_lowercase(unit.name);
-  });
-}
-
 std::uint64_t parse_quantity(std::string_view text, std::span<const Unit> units,
                              std::string_view description) {
   text = trim_whitespace(text);
@@ -196,10 +190,6 @@ bool is_ambiguous_integer(std::string_view text) {
   return text.ends_with(".000") && !text.starts_with('0') &&
          parse_decimal(text).value_or(1000) < 1000;
 }
-
-bool is_size_unit(std::string_view name) { return contains_unit(kSizeUnits, name); }
-
-bool is_duration_unit(std::string_view name) { return contains_unit(kDurationUnits, name); }
 
 std::string format_size(std::uint64_t size) {
   return size == 0 ? "0B" : format_quantity(size, kSizeUnits);

@@ -33,10 +33,6 @@ std::uint64_t parse_size(std::string_view text);    // "1MiB", "1 MB", "4096"; i
 std::uint64_t parse_rate(std::string_view text);    // "100Gbps"; in bits per second.
 Picoseconds parse_duration(std::string_view text);  // "1.5us".
 
-// Whether `name` is a unit of the functions above, in any letter case.
-bool is_size_unit(std::string_view name);
-bool is_duration_unit(std::string_view name);
-
 // Exact spellings, which the functions above read back.
 std::string format_size(std::uint64_t size);
 std::string format_rate(std::uint64_t bits_per_second);

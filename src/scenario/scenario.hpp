@@ -57,6 +57,16 @@ struct ListedWrite {
   auto operator<=>(const ListedWrite&) const = default;
 };
 
+// The first rows of a list file, in its order, which `spray check` prints. It does not affect a
+// run, so it is neither compared nor saved.
+struct ListPreview {
+  static constexpr std::size_t kMaxRowCount = 3;
+
+  std::vector<ListedWrite> rows;
+
+  bool operator==(const ListPreview& /*other*/) const { return true; }
+};
+
 struct TrafficBlock {
   std::string name;  // Can be empty.
   TrafficPattern pattern = TrafficPattern::kAllToAll;
@@ -82,6 +92,7 @@ struct TrafficBlock {
   NicId receiver = 0;
   std::uint32_t trigger_count = 0;         // Trigger indices in listed_writes are below this.
   std::vector<ListedWrite> listed_writes;  // Sorted, so the file's row order has no effect.
+  ListPreview list_preview;
 
   [[nodiscard]] bool is_collective() const { return pattern >= TrafficPattern::kAllReduce; }
   [[nodiscard]] bool is_ring() const { return pattern == TrafficPattern::kRing || is_collective(); }

@@ -188,6 +188,9 @@ void load_list_file(const TableReader& table, const Topology& topology,
   } else {
     block.listed_writes = parse_write_list(text, path.string(), topology);
   }
+  const std::span<const ListedWrite> rows = block.listed_writes;
+  std::ranges::copy(rows.first(std::min(rows.size(), ListPreview::kMaxRowCount)),
+                    std::back_inserter(block.list_preview.rows));
   std::sort(block.listed_writes.begin(), block.listed_writes.end());
 }
 

@@ -20,6 +20,15 @@ class ListInputTest(CliTestCase):
         self.assertEqual(result.returncode, 2, result.stderr)
         self.assertIn(expected_message, result.stderr)
 
+    def test_prints_the_first_rows_in_the_order_of_the_file(self) -> None:
+        result = self.check_list("dst;src;bytes;start_ns\n1;9;64KiB;2,5\n" + "3;2;5;0\n" * 4)
+
+        self.assertRegex(
+            result.stdout,
+            r"traffic 0 +a list of 5 writes, which starts with\n +NIC 9 to NIC 1: 65,536 bytes at 2500ps\n"
+            r"( +NIC 2 to NIC 3: 5 bytes at 0us\n){2}faults",
+        )
+
     def test_refuses_list_without_writes(self) -> None:
         self.assert_refusal("list:2: no row follows the header", f"Title\n{HEADER},,,\n\n")
         self.assert_refusal("has no connection", "Nodes 16\nConnections 0\n", *MATRIX_OPTIONS)

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "scenario/limits.hpp"
 #include "scenario/scenario_testing.hpp"
 
@@ -74,28 +72,61 @@ TEST(WriteListTest, RefusesBadRowsWithLineAndValue) {
   }
 }
 
-TEST(WriteListTest, RefusesRepeatedTabsThatMayAlignColumns) {
-  for (const std::string_view contents :
-       {"src\tdst\tbytes\t\tstart_ns\tid\n0\t9\t4096\t\t0\t1\n0\t9\t10485760\t0\t2\n",
-        "src\tdst\tbytes\t\tstart_ns\tidentifier\tnote\n0\t9\t10485760\t0\t2\t\tx\n",
-        "operation\tid\tsrc\tdst\tbytes\tstart_ns\tnote\nsend\t\t7\t0\t9\t4096\t0\n"
-        "all-reduce\t8\t0\t9\t4096\t0\n",
-        "src\tdst\tbytes\tstart_ns\n0\t9\t4096\t\t0\n"}) {
-    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }), HasSubstr("repeated tabs"))
+void expect_refusals(std::string_view expected_message,
+                     std::initializer_list<std::string_view> files) {
+  for (const std::string_view contents : files) {
+    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
+                testing::ContainsRegex(std::string(expected_message)))
         << contents;
   }
 }
 
-TEST(WriteListTest, ReadsEmptyCellsBetweenTabs) {
-  const Scenario expected = load_list(kCleanList, {});
+TEST(WriteListTest, EachRowNeedsTheFieldCountOfTheHeader) {
+  expect_refusals(
+      "list.txt:[23]: row .* fields, but the header has .; give each row one field",
+      {// Tabs that align the columns.
+       "src\tdst\tbytes\t\tstart_ns\tid\n0\t9\t4096\t\t0\t1\n0\t9\t10485760\t0\t2\n",
+       "operation\tid\tsrc\tdst\tbytes\tstart_ns\tnote\nsend\t\t7\t0\t9\t4096\t0\na\t8\t0\t9\t4\t0",
+       "src\tdst\tbytes\tstart_ns\n0\t9\t4096\t\t0\n",
+       // Unquoted thousands separators, also beside an empty or omitted cell.
+       "src,dst,bytes,start_ns,note\n1,10,65,536,0,",
+       "src,dst,bytes,start_ns,note\n1,10,65,536,0\n1,10,5,0",
+       "src,dst,start_ns,bytes,note\n0,9,0,1,024 KiB,",
+       "src,dst,bytes,start_ns,,\n1,9,65,536,0\n0,9,5,0,,",
+       "src,dst,bytes,start_ns,note,\n1,9,65,536,0\n0,9,5,0,,",
+       "src,dst,bytes,start_ns,job,note\n1,9,65,536,0\n0,9,5,0,7,first",
+       // An index that the header omits.
+       "src,dst,bytes,start_ns,note\n0,8,17,65536,0,"});
+  expect_refusals("list.txt:2: row .* has a number after the header's last name",
+                  {"src,dst,bytes,start_ns,\n1,10,65,536,0"});
+  expect_refusals("list.txt:2: row .* has 5 fields, but the header has 4; remove any index",
+                  {"src dst start_ns bytes\n0 9 0 64 MiB", "src dst bytes start_ns\n0 9 65 536 0",
+                   "   src  dst  bytes  start_ns\n0    8   17  65536         0"});
+}
+
+TEST(WriteListTest, ReadsRowsWithTheFieldCountOfTheHeaderAsWritten) {
   for (const std::string_view contents :
        {"src\tdst\tclass\tbytes\tstart_ns\tid\n0\t9\t\t1048576\t0\t1\n1200\t3\t2\t4096\t2.5\t\n",
-        "src\tdst\tclass\tbytes\tstart_ns\tnote\n0\t9\t\t1048576\t0\tx\n1200\t3\t\t4096\t2.5\n",
         "src\t\tdst\t\tbytes\t\tstart_ns\n0\t\t9\t\t1048576\t\t0\n1200\t\t3\t\t4096\t\t2.5\t\n",
-        "\tsrc\tdst\tbytes\tstart_ns\tid\n0\t0\t9\t1048576\t0\n1\t1200\t3\t4096\t2.5\t7\n",
-        "src\tdst\tbytes\t\tstart_ns\n0\t9\t1048576\t7\t0\n1200\t3\t4096\t8\t2.5\n"}) {
-    EXPECT_EQ(load_list(contents, {}), expected) << contents;
+        "\tsrc\tdst\tbytes\tstart_ns\tid\n0\t0\t9\t1048576\t0\t\n1\t1200\t3\t4096\t2.5\t7\n",
+        "src\tdst\tbytes\t\tstart_ns\n0\t9\t1048576\t7\t0\n1200\t3\t4096\t8\t2.5\n",
+        "src,dst,bytes,start_ns,note\n0,9,1048576,0,2.5\n1200,3,4096,2.5,warmup",
+        "src,dst,bytes,start_ns,,\n0,9,1048576,0,remark,\n1200,3,4096,2.5",
+        " src dst start_ns bytes \n0 9 0 \"1 MiB\" \n  1200   3 2.5 4096B"}) {
+    EXPECT_EQ(load_list(contents, {}), load_list(kCleanList, {})) << contents;
   }
+}
+
+TEST(ListIndexTest, AListBetweenSpacesHasOnlyTheFourColumns) {
+  expect_refusals(
+      "list.txt:1: header .* but a list between spaces has only .* separate the fields with commas",
+      {// An index and empty cells, as pandas writes them.
+       "src dst bytes start_ns note\n0 8 17 65536 0 \n",
+       "   src  dst  bytes  start_ns note tag\n0    8   17  65536         0         \n",
+       " src dst bytes start_ns note\n0 8 17 65536 0 \n1 9 33 4096 2500 \n",
+       "\"\" SRC dst bytes start-ns note\r\n0 8 17 65536 0 \"\"\r\n",
+       // Values with a space.
+       "src dst start_ns bytes note\n0 9 0 64 MiB", "src dst bytes note start_ns\n0 9 65 536 0"});
 }
 
 TEST(WriteListTest, ReadsMarksInSizesAsTheFileUsesThem) {
@@ -137,17 +168,16 @@ TEST(WriteListTest, RefusesSizesWithTwoReadings) {
 }
 
 TEST(WriteListTest, DropsNoRowAsAComment) {
-  const std::string header = "label,src,dst,bytes,start_ns\n";
-  EXPECT_EQ(
-      load_list(header + "#N/A,0,9,1048576,0\n# a,0,1,5,0\n#note\n#DIV/0!,1200,3,4096,2.5", {}),
-      load_list(std::string(kCleanList) + "#0,1,5,0\n", {}));
-  for (const std::string& contents :
-       {header + "#7,0,1,5,0", header + "#7,0,1,#N/A,0", std::string(kCleanList) + "#I/T,1,5,0"}) {
-    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
-                HasSubstr("may be a comment or a row"));
-  }
-  EXPECT_THAT(capture_input_error([] { load_list(std::string(kCleanList) + "#REF!,1,5,0", {}); }),
-              HasSubstr(R"(list.txt:4: src = "#REF!")"));
+  EXPECT_EQ(load_list("label,src,dst,bytes,start_ns\n\"#N/A\",0,9,1048576,0\n# a,0,1,5,0\n#note\n"
+                      "b,1200,3,4096,2.5\n#Total,,,4096,0",
+                      {}),
+            load_list(std::string(kCleanList) + "#0,1,5,0\n#src,dst,bytes,start_ns\n", {}));
+  expect_refusals(
+      "list.txt:2: line .* may be a comment or a row",
+      {"label,src,dst,bytes,start_ns\n#7,0,1,5,0", "label,src,dst,bytes,start_ns\n#N/A,0,1,5,0",
+       "label,src,dst,bytes,start_ns\n#7,0,1,#N/A,0", "src,dst,bytes,start_ns\n#REF!,1,5,0",
+       "src,dst,bytes,start_ns\n#\u041d/\u0414,#\u041d/\u0414,100,0",
+       "src,dst,bytes,start_ns\n#NB,#NB,#NB,#NB", "src,dst,bytes,start_ns\n#N/A,1,5,"});
 }
 
 TEST(WriteListTest, AStrayQuoteHidesNoRow) {
@@ -164,192 +194,6 @@ TEST(WriteListTest, AStrayQuoteHidesNoRow) {
       load_list(kCleanList, {}));
 }
 
-TEST(WriteListTest, AnEmptyLastFieldHidesNoShift) {
-  const std::string header = "src,dst,bytes,start_ns,note\n";
-  for (const std::string& contents :
-       {header + "1,10,65,536,0,", header + "1,10,65,536,0\n1,10,5,0",
-        header + "1,10,65,536,0\n1,10,5,0,a", "src,dst,bytes,start_ns,\n1,10,65,536,0"s}) {
-    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
-                HasSubstr(R"(list.txt:2: bytes = "65": it may be one number)"));
-  }
-  EXPECT_EQ(load_list(header + "0,9,1048576,0,1,\n1200,3,4096,2.5,2,", {}),
-            load_list(kCleanList, {}));
-  EXPECT_EQ(load_list(header + "1,100,5,0,7\n1,10,5,0,", {}).traffic.at(0).listed_writes.size(), 2);
-  EXPECT_EQ(load_list(header + "0,9,1048576,0,a,\n1200,3,4096,2.5,,", {}),
-            load_list(kCleanList, {}));
-}
-
-TEST(WriteListTest, SpacesShiftNoColumn) {
-  const std::string header = "src dst start_ns bytes note\n";
-  for (const auto& [contents, expected_error] : std::vector<std::pair<std::string, std::string>>{
-           {header + "0 9 0 64 MiB", R"(bytes = "64": the next field, "MiB", may be its unit)"},
-           {header + "0 9 0 1.5 kb", R"(bytes = "1.5": the next field)"},
-           {"src dst bytes start_ns note\n0 9 64 5 us", R"(start_ns = "5": the next field)"},
-           {"src dst bytes start_ns note\n0 9 64 2,5 us", R"(start_ns = "2,5": the next field)"},
-           {"bytes a src dst start_ns b\n64 B 7 0 9 0", R"(bytes = "64": the next field)"},
-           {header + "0 9 0 65 536\n1 9 0 5 a", R"(bytes = "65": it may be one number)"},
-           {"job src dst bytes start_ns note\n    1 9 16 0 7",
-            "row \"1 9 16 0 7\" has 5 fields"}}) {
-    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
-                HasSubstr("list.txt:2: " + expected_error));
-  }
-  for (const char* rows : {"0 9 0 1MiB\n1200 3 2.5 4096 B", "0 9 0 \"1 MiB\" a\n1200 3 2.5 4096"}) {
-    EXPECT_EQ(load_list(header + rows, {}), load_list(kCleanList, {})) << rows;
-  }
-}
-
-TEST(WriteListTest, SpacesRefuseNoRowWithOneReading) {
-  for (const char* contents : {"src dst bytes class start_ns\n1 9 4096 B 0\n2 3 4096 A 0",
-                               "src dst bytes start_ns job\n1 200 4096 0 7\n2 3 4096 0 warmup"}) {
-    EXPECT_EQ(load_list(contents, {}).traffic.at(0).listed_writes.size(), 2) << contents;
-  }
-}
-
-TEST(WriteListTest, RefusesExtraSpacesThatMayBeUnnamedColumns) {
-  for (const char* contents : {" src dst bytes start_ns note\n0 8 17 65536 0 \n1 9 33 4096 2500 \n",
-                               "\"\" SRC dst bytes start-ns note\r\n0 8 17 65536 0 \"\"\r\n",
-                               "src dst  bytes start_ns note\n8 17 1 65536 0 "}) {
-    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
-                testing::ContainsRegex("list.txt:2: .* may be empty cells or an alignment"))
-        << contents;
-  }
-}
-
-TEST(WriteListTest, RefusesAnIndexThatTheHeaderOmits) {
-  for (const char* contents :
-       {"\"src\" \"dst\" \"bytes\" \"start_ns\" \"note\"\n\"1\" 8 17 65536 0 \"\"\n",
-        "   src  dst    bytes  start_ns note\n0    8   17    65536         0     \n",
-        "   src  dst note  bytes  start_ns\n0    8   17       65536         0\n"}) {
-    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
-                testing::ContainsRegex("list.txt:2: .* may be an index"))
-        << contents;
-  }
-}
-
-TEST(WriteListTest, AcceptsIndentedHeadersAndQuotesWithoutAnIndex) {
-  for (const char* contents : {"src dst bytes start_ns note\n8 17 65536 0 \"\"",
-                               "src dst bytes start_ns note\n8 17 65536 0 \"a \"\" b\"",
-                               "   src  dst  bytes  start_ns job\n8        17  65536         0   7",
-                               "  src dst bytes start_ns job\n8 17 65536 0 7"}) {
-    EXPECT_EQ(load_list(contents, {}), load_list("src,dst,bytes,start_ns\n8,17,65536,0", {}))
-        << contents;
-  }
-}
-
-TEST(KnownIssueListIndexTest, AnIndexAndATrailingEmptyCellDoNotShiftColumns) {
-  const auto writes = load_list("src dst bytes start_ns note\n0 8 17 65536 0 \n", {});
-  const auto expected_writes = load_list("src,dst,bytes,start_ns\n8,17,65536,0", {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(writes, expected_writes), "expected_writes");
-}
-
-TEST(KnownIssueListIndexTest, AnAlignedIndexAndTwoEmptyCellsDoNotShiftColumns) {
-  const auto writes = load_list(
-      "   src  dst  bytes  start_ns note tag\n0    8   17  65536         0         \n", {});
-  const auto expected_writes = load_list("src,dst,bytes,start_ns\n8,17,65536,0", {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(writes, expected_writes), "expected_writes");
-}
-
-TEST(WriteListTest, AcceptsExtraSpacesWithOneReading) {
-  for (const char* contents :
-       {" src dst bytes start_ns job\n0 9 1048576 0 7 \n1200 3 4096 2.5 7",
-        " src dst bytes start_ns\n0 9 1048576 0 \n1200 3 4096 2.5 ",
-        "# src dst bytes start_ns job\n0 9 1048576 0 7 \n1200 3 4096 2.5 7 ",
-        "src dst bytes start_ns job \n0 9 1048576 0 7 \n1200 3 4096 2.5 7 "}) {
-    EXPECT_EQ(load_list(contents, {}), load_list(kCleanList, {})) << contents;
-  }
-  EXPECT_EQ(
-      load_list(" start_ns  src priority bytes id dst\n441427330 1086  9139451 29743 73  83", {}),
-      load_list("src,dst,bytes,start_ns\n1086,83,29743,441427330", {}));
-}
-
-TEST(WriteListTest, RefusesAGroupedNumberThatCompletesItsRow) {
-  for (const char* contents : {
-           "src dst start_ns bytes note\n0 9 0 65 536\n1 9 0 131 072",
-           "src dst bytes start_ns note\n0 9 65 536 2.5",
-           "src dst bytes start_ns note\n0 9 65 536 1.000.000",
-           "src dst bytes start_ns note\n0 9 4096 2 500",
-           "src dst bytes start_ns a b\n0 9 1 048 576 0",
-           "src dst bytes note start_ns\n0 9 65 536 0\n1 9 5 a 0",
-           "src dst start_ns bytes note\n0 9 0 1 024kB",
-           "src dst start_ns bytes job\n0 9 0 65 536\n1 9 0 5\n2 9 0 5 7",
-           "src,dst,bytes,start_ns,note\n0,9,65,536,2.5\n1,9,5,0",
-           "src,dst,start_ns,bytes,note\n0,9,0,1,024 KiB,",
-       }) {
-    EXPECT_THAT(capture_input_error([&] { load_list(contents, {}); }),
-                testing::ContainsRegex("list.txt:2: .* it may be one number"))
-        << contents;
-  }
-}
-
-TEST(WriteListTest, OtherRowsShowThatTwoNumbersAreNotGrouped) {
-  for (const char* contents : {
-           "src dst bytes start_ns job\n0 9 64 100 7\n1 9 64 1000 7",
-           "src dst bytes start_ns weight\n0 9 64 100 0.5\n1 9 64 1000 0.5",
-           "src dst bytes start_ns job\n0 9 64 100 7\n1 9 4096 200 7\n2 9 64 300",
-           "src dst bytes start_ns note\n0 9 64 100 first",
-           "src dst bytes job start_ns\n0 9 64 100 0\n1 9 64 99 5",
-           "id src dst bytes start_ns\n1 0 9 64 100",
-           "src,dst,bytes,start_ns,job\n0,9,64,100,7",
-       }) {
-    EXPECT_EQ(load_list(contents, {}).traffic.at(0).listed_writes.at(0).size, 64) << contents;
-  }
-}
-
-TEST(WriteListTest, ReadsCompleteRowsAsWritten) {
-  for (const char* rows : {
-           R"(note
-"1","200","64","0","2.5"
-2,9,5,0,warmup)",
-           "label\n1,200,64,0,1MiB\n2,9,5,0,warmup",
-           "label\n1,9,64,100,256 KiB\n2,9,5,0,warmup",
-           "date\n1,9,64,100,08.01.2027\n2,9,5,0,unknown",
-           "note\n3,200,64,0,7\n4,9,5,0,warmup",  // NIC 3,200 does not exist.
-           "note\n1,9,\"64\",100,7\n2,9,5,0,warmup",
-           "note\n1, 9, 64, 100, 7\n2, 9, 5, 0, warmup",
-           "\n3,200,64,0,69\n4,9,5,0,",
-           "job,note\n1,9,64,100,1,small\n2,9,5,0,2",
-           "job,\n1,9,64,100,1\n2,9,5,0,2",
-           "job,\n1,9,64,100,1,\n2,9,5,0,2",
-           ",\n1,9,64,100,,\n2,9,64,100",
-           ",note\n1,9,64,100,,7\n2,9,64,100,,",
-           "note\n1,9,64,100,2.5\n2,9,5,0,1 MiB\n3,9,5,0,warmup",
-           "id\n1,9,64,100,001\n2,9,64,100,002",
-       }) {
-    const Scenario scenario = load_list("src,dst,bytes,start_ns,"s + rows, {});
-    EXPECT_EQ(scenario.traffic.at(0).listed_writes.at(0).size, 64) << rows;
-  }
-}
-
-TEST(WriteListTest, RefusesASecondReadingThatTheFileSupports) {
-  for (const char* rows : {
-           "\n1,9,65,536,0\n0,9,5,0,",
-           ",\n1,9,65,536,0\n0,9,5,0,,",
-           ",note\n1,9,65,536,0,\n0,9,5,0,,first",
-           "note,\n1,9,65,536,0\n0,9,5,0,,",
-           "job\n1,9,131,072,0\n0,9,5,0,7",
-           "job,note\n1,9,65,536,0\n0,9,5,0,7,first",
-           "job\n1,9,65,536,0\n0,9,5,0,7\n0,9,5,0",
-           "note\n1,200,9,4,0\n0,9,5,0",
-           "a,b\n1,9,2,148,576 B,0\n0,9,5,0",
-       }) {
-    EXPECT_THAT(capture_input_error([&] { load_list("src,dst,bytes,start_ns,"s + rows, {}); }),
-                testing::ContainsRegex("list.txt:2: .* it may be one number"))
-        << rows;
-  }
-}
-
-TEST(WriteListTest, TellsLaterTitlesFromRowsOfAPartialHeader) {
-  for (const std::string titles :
-       {"src dst pairs\n2027-01-08 12:00\n", "Traffic from src to dst\n128 hosts, 8 planes\n"}) {
-    EXPECT_EQ(load_list(titles + std::string(kCleanList), {}), load_list(kCleanList, {})) << titles;
-  }
-  for (const std::string rows :
-       {"src,dst,bytes\n0;9;4KiB\n", "name of the job src dst size\na 1 9 5\n"}) {
-    EXPECT_THAT(capture_input_error([&] { load_list(rows + std::string(kCleanList), {}); }),
-                HasSubstr("list.txt:1: header"));
-  }
-}
-
 TEST(WriteListTest, DropsNoRowAsATitle) {
   for (const std::string& contents :
        {"Title\nallreduce,0,9,100,0\nname,src,dst,bytes,start_ns\nring,2,9,300,0"s,
@@ -360,27 +204,17 @@ TEST(WriteListTest, DropsNoRowAsATitle) {
   }
 }
 
-TEST(WriteListTest, DropsNoRowWithLocalizedErrorValues) {
-  for (const char* row :
-       {"#NB,#NB,100,0", "#\u041d/\u0414,#\u041d/\u0414,100,0", "#NB,#NB,#NB,#NB"}) {
-    EXPECT_THAT(capture_input_error([&] { load_list(std::string(kCleanList) + row, {}); }),
-                HasSubstr("may be a comment or a row"));
-  }
-  EXPECT_EQ(load_list(std::string(kCleanList) + "#,##,###,#\n#Total,,4096,0", {}),
-            load_list(kCleanList, {}));
-}
-
 TEST(WriteListTest, ATitleMayNameColumns) {
   for (const std::string title :
        {"# src and dst are NIC ids\n", "Traffic from src to dst\nof 2 steps\n",
-        "# src,dst,bytes,start_ns\n# 1 2 3 4\n\n", "Columns: src dst bytes start_ns\n"}) {
+        "# src,dst,bytes,start_ns\n# 1 2 3 4\n\n", "Columns: src dst bytes start_ns\n",
+        "src dst pairs\n2027-01-08 12:00\n", "Traffic from src to dst\n128 hosts, 8 planes\n"}) {
     EXPECT_EQ(load_list(title + std::string(kCleanList), {}), load_list(kCleanList, {})) << title;
   }
   // The row above the second header must not be dropped as a title.
-  for (const std::string rows : {"src,dst,size,start_ns\n0,9,1MiB,0\n", "job,src,dst\na,1,9\n"}) {
-    EXPECT_THAT(capture_input_error([&] { load_list(rows + std::string(kCleanList), {}); }),
-                HasSubstr("list.txt:1: header"));
-  }
+  expect_refusals("list.txt:2: row .* comes before the header",
+                  {"src,dst,size,start_ns\n0,9,1MiB,0\n" + std::string(kCleanList),
+                   "src,dst,bytes\n0,9,4KiB\n" + std::string(kCleanList)});
 }
 
 TEST(WriteListTest, RefusesRowAcrossPlanes) {
