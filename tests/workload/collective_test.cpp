@@ -57,6 +57,8 @@ TEST(CollectiveTest, HostListsStridesAndReversalShapeTheRings) {
               ElementsAre(2, 3, 0, 1, 6, 7, 4, 5));
   EXPECT_THAT(list_ring_successors("group_size = 4, placement = 'strided', reverse = true"),
               ElementsAre(6, 7, 0, 1, 2, 3, 4, 5));
+  EXPECT_THAT(list_ring_successors("group_size = 4, wrap = false"),
+              ElementsAre(1, 2, 3, -1, 5, 6, 7, -1));
 }
 
 }  // namespace
