@@ -203,8 +203,8 @@ class KilledWorkersTest(SweepTestCase):
         coordinator.wait_for_log("run-0: epoch 5 starts")
 
     def test_a_resume_starts_the_deferred_combination_last(self) -> None:
-        coordinator = self.start_sweep(1, "--worker-timeout=1s")
         worker = self.start_worker(0)
+        coordinator = self.start_sweep(1, "--worker-timeout=1s", "--join-timeout=5s")
         coordinator.wait_for_log("run-0: epoch 1 starts")
         worker.kill_process()
         self.assertEqual(coordinator.wait_for_exit(), 3)
