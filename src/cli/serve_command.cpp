@@ -58,8 +58,9 @@ class ServeCommand : public Command {
       create_temporary_output_directory();
     }
     options.output_directory = output_directory_;
-    options.make_client_service = [&] {
-      return serve::make_gateway(model.topology, options.worker_timeout);
+    options.make_client_service = [&](cluster::Network& network) {
+      return serve::make_gateway(model.topology, options.worker_timeout,
+                                 std::bind_front(&cluster::Network::schedule_task, &network));
     };
     options.announce_address = [](cluster::Address address) {
       std::array<char, HOST_NAME_MAX + 1> host_name{};

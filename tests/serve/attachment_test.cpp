@@ -117,8 +117,8 @@ TEST(AttachmentTest, EndsOnlyConnectionOfMalformedBatch) {
                               close_descriptions.push_value(description);
                             }});
     channel->send_message(cluster::serialize_values(attach::AttachRequest{}));
-    channel->send_message(cluster::encode_message<attach::ClientMessage>(
-        attach::WriteBatch{0, false, {command}, {}}));
+    channel->send_message(
+        cluster::encode_message<attach::ClientMessage>(attach::WriteBatch{0, {command}, {}}));
     EXPECT_TRUE(close_descriptions.wait_for_value({}, cluster::Clock::now() + kTestTimeout));
   }
 
@@ -126,22 +126,63 @@ TEST(AttachmentTest, EndsOnlyConnectionOfMalformedBatch) {
             SPRAY_WRITE_OK);
 }
 
+TEST(AttachmentTest, RefusesEveryOtherProtocolVersion) {
+  const ServeProcess cluster("", {"--workers=1"});
+  cluster::Mailbox<cluster::Bytes> messages;
+  cluster::Network network(cluster::make_library_credentials(""));
+  for (const std::uint32_t version :
+       {1U, attach::kProtocolVersion - 1, attach::kProtocolVersion + 1}) {
+    network
+        .connect_to(cluster::parse_address(cluster.get_address(), ""), {},
+                    {[&](cluster::Bytes message) { messages.push_value(std::move(message)); }, {}})
+        ->send_message(cluster::serialize_values(attach::AttachRequest{.version = version}));
+
+    attach::AttachReply reply;
+    cluster::deserialize_values(messages.wait_for_value({}, cluster::Clock::now() + kTestTimeout)
+                                    .value_or(cluster::Bytes{}),
+                                reply);
+    EXPECT_TRUE(reply.is_input_error);
+    EXPECT_THAT(reply.error, testing::HasSubstr("use the libspray of the same release"));
+  }
+}
+
 // A client that speaks the attach protocol itself. `host_` is client 1, on NIC 0.
-class AttachVersionTest : public testing::TestWithParam<std::uint32_t> {
+class AttachProtocolTest : public testing::Test {
  protected:
-  AttachVersionTest() {
-    channel_->send_message(cluster::serialize_values(attach::AttachRequest{.version = GetParam()}));
+  AttachProtocolTest() {
+    channel_->send_message(cluster::serialize_values(attach::AttachRequest{}));
     attach::AttachReply reply;
     cluster::deserialize_values(wait_for_message(), reply);
     SPRAY_CHECK(reply.error.empty());
     address_ = reply.address;
   }
 
+  void TearDown() override { network_.stop_thread(); }
+
   // The message is empty if the gateway has closed the connection.
   cluster::Bytes wait_for_message() {
     std::optional message = messages_.wait_for_value({}, cluster::Clock::now() + kTestTimeout);
     SPRAY_CHECK(message.has_value());
     return std::move(message).value_or(cluster::Bytes{});
+  }
+
+  // On the network thread. This client always waits, so it never holds the clock.
+  void receive_message(cluster::Bytes bytes) {
+    if (std::exchange(has_attach_reply_, true)) {
+      const auto message = cluster::decode_message<attach::GatewayMessage>(bytes);
+      const auto* events = std::get_if<attach::NicEvents>(&message);
+      if (std::holds_alternative<attach::StateQuery>(message) ||
+          (events != nullptr && attach::needs_state_report(events->output))) {
+        ++event_count_;
+        report_state();
+      }
+    }
+    messages_.push_value(std::move(bytes));
+  }
+
+  void report_state() {
+    channel_->send_message(cluster::encode_message<attach::ClientMessage>(
+        attach::StateReport{event_count_, attach::ProgramState::kWaiting}));
   }
 
   static constexpr std::uint32_t make_part_flags(std::uint32_t part_index) {
@@ -169,8 +210,9 @@ class AttachVersionTest : public testing::TestWithParam<std::uint32_t> {
                                      .generation = generation_,
                                      .flags = flags,
                                      .size = source_.size()};
-    channel_->send_message(cluster::encode_message<attach::ClientMessage>(
-        attach::WriteBatch{0, false, {command}, source_}));
+    channel_->send_message(
+        cluster::encode_message<attach::ClientMessage>(attach::WriteBatch{0, {command}, source_}));
+    network_.post_task([this] { report_state(); });
   }
 
   const std::vector<std::byte> source_ = generate_bytes(attach::kMaxBatchSize / 2, 1);
@@ -178,15 +220,17 @@ class AttachVersionTest : public testing::TestWithParam<std::uint32_t> {
   Host host_{source_.size(), cluster_.make_options("0")};
   attach::ClientAddress address_;
   std::uint32_t generation_ = 0;
+  bool has_attach_reply_ = false;  // For the network thread only.
+  std::uint64_t event_count_ = 0;  // Likewise.
   cluster::Mailbox<cluster::Bytes> messages_;
   cluster::Network network_{cluster::make_library_credentials("")};
   const cluster::ChannelPointer channel_ = network_.connect_to(
       cluster::parse_address(cluster_.get_address(), ""), {1s, 3600s},
-      {[this](cluster::Bytes message) { messages_.push_value(std::move(message)); },
+      {[this](cluster::Bytes message) { receive_message(std::move(message)); },
        [this](cluster::CloseReason, const std::string&) { messages_.push_value({}); }});
 };
 
-TEST_P(AttachVersionTest, CompletesWritesWithOnlyTheMessagesOfItsVersion) {
+TEST_F(AttachProtocolTest, CompletesWritesWithCreditsAndEvidence) {
   constexpr std::size_t kWriteCount = attach::kUploadWindowSize / attach::kMaxBatchSize * 2;
   for (std::size_t index = 0; index < kWriteCount; ++index) {
     post_write(1, 0, host_.region.get_key());
@@ -195,9 +239,9 @@ TEST_P(AttachVersionTest, CompletesWritesWithOnlyTheMessagesOfItsVersion) {
   bool has_credit = false;
   for (std::size_t completed_count = 0; completed_count < kWriteCount;) {
     const auto message = cluster::decode_message<attach::GatewayMessage>(wait_for_message());
-    has_evidence |= std::holds_alternative<attach::EvidenceIncrements>(message);
     has_credit |= std::holds_alternative<attach::UploadCredit>(message);
     if (const auto* events = std::get_if<attach::NicEvents>(&message)) {
+      has_evidence |= !events->output.evidence_increments.empty();
       for (const nic::ClientCompletion& completion : events->output.completions) {
         EXPECT_EQ(completion.status, SPRAY_WRITE_OK);
         ++completed_count;
@@ -206,12 +250,12 @@ TEST_P(AttachVersionTest, CompletesWritesWithOnlyTheMessagesOfItsVersion) {
   }
 
   EXPECT_TRUE(host_.memory == source_);
-  EXPECT_EQ(has_evidence, GetParam() >= 2);
-  EXPECT_EQ(has_credit, GetParam() >= 3);
+  EXPECT_TRUE(has_evidence);
+  EXPECT_TRUE(has_credit);
 }
 
 // No write completes, because this client confirms none of its own bytes.
-TEST_P(AttachVersionTest, EndsOnlyConnectionThatExceedsPeerWindow) {
+TEST_F(AttachProtocolTest, EndsOnlyConnectionThatExceedsPeerWindow) {
   channel_->send_message(cluster::encode_message<attach::ClientMessage>(attach::RegionRequest{
       attach::kAttachRequestNumber + 1,
       {.kind = nic::ClientCommand::Kind::kRegister, .key = 7, .size = source_.size()}}));
@@ -226,7 +270,7 @@ TEST_P(AttachVersionTest, EndsOnlyConnectionThatExceedsPeerWindow) {
       SPRAY_WRITE_OK);
 }
 
-TEST_P(AttachVersionTest, DeliversLastPartOfSplitWriteWithTheWholeSize) {
+TEST_F(AttachProtocolTest, DeliversLastPartOfSplitWriteWithTheWholeSize) {
   constexpr std::uint32_t kWhole = nic::ClientCommand::kHasImmediate;
   constexpr std::uint32_t kLastPart = kWhole | make_part_flags(3);
   const spray_key key = host_.region.get_key();
@@ -246,7 +290,7 @@ TEST_P(AttachVersionTest, DeliversLastPartOfSplitWriteWithTheWholeSize) {
   EXPECT_EQ(completions[2].size, source_.size());
 }
 
-TEST_P(AttachVersionTest, RejectsLaterPartOfSplitWriteAfterItsKeyIsRegisteredAgain) {
+TEST_F(AttachProtocolTest, RejectsLaterPartOfSplitWriteAfterItsKeyIsRegisteredAgain) {
   const spray_key key = host_.region.get_key();
   for (const std::uint32_t part_index : {0, 1}) {
     post_write(1, 0, key, make_part_flags(part_index));
@@ -270,7 +314,7 @@ TEST_P(AttachVersionTest, RejectsLaterPartOfSplitWriteAfterItsKeyIsRegisteredAga
 }
 
 // The packets of a write that is posted behind the last part can overtake it.
-TEST_P(AttachVersionTest, ChecksLaterPartOfSplitWriteAgainstItsFirstPartOnly) {
+TEST_F(AttachProtocolTest, ChecksLaterPartOfSplitWriteAgainstItsFirstPartOnly) {
   const spray_key key = host_.region.get_key();
   const Region other_region = host_.endpoint.register_memory(host_.memory);
   const auto complete_write = [this](spray_key write_key, std::uint32_t flags) {
@@ -286,9 +330,6 @@ TEST_P(AttachVersionTest, ChecksLaterPartOfSplitWriteAgainstItsFirstPartOnly) {
   ASSERT_EQ(complete_write(key, 0), SPRAY_WRITE_OK);
   EXPECT_EQ(complete_write(key, make_part_flags(2)), SPRAY_WRITE_INVALID_KEY);
 }
-
-INSTANTIATE_TEST_SUITE_P(EveryVersion, AttachVersionTest,
-                         testing::Range(attach::kMinProtocolVersion, attach::kProtocolVersion + 1));
 
 }  // namespace
 }  // namespace spray::test

@@ -149,7 +149,7 @@ TEST(BackPressureTest, EndsOnlyConnectionOfOversizedMessage) {
   channel->send_message(cluster::serialize_values(attach::AttachRequest{}));
   // Once it is complete, the gateway would ignore this batch as one of another epoch.
   channel->send_message(cluster::encode_message<attach::ClientMessage>(
-      attach::WriteBatch{UINT32_MAX, false, {}, cluster::Bytes(std::size_t{4} << 20)}));
+      attach::WriteBatch{UINT32_MAX, {}, cluster::Bytes(std::size_t{4} << 20)}));
 
   EXPECT_TRUE(reasons.wait_for_value({}, cluster::Clock::now() + kTestTimeout));
   EXPECT_EQ(host.complete_write(make_write(host.connect_to(host), host.region.get_key(), 0, {})),

@@ -25,7 +25,7 @@ bool is_placed_in_epoch(std::uint64_t receiver_epoch) {
   const auto plane =
       static_cast<std::uint8_t>(transport::find_lowest_bit(stripe.header.plane_mask));
   receiver.handle_packet(stripe.header, {0, plane, 0}, {}, {});
-  return !receiver.take_output().value_or(ClientOutput{}).placements.empty();
+  return !receiver.take_output({}).value_or(ClientOutput{}).placements.empty();
 }
 
 TEST(ClientEndpointTest, PlacesNoPacketFromBeforeRollback) {

@@ -1,13 +1,11 @@
-// No client stops the simulated clock or ends the run, and the idle clock keeps to wall speed.
+// The simulated clock counts the fabric's time and the clients' sleep, and nothing else. No client
+// stops it for ever, or ends the run.
 
-#include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <thread>
 
-#include "cluster/serve/upload_holds.hpp"
-#include "cluster/worker/clock_pacer.hpp"
 #include "host/attach/protocol.hpp"
 #include "net/channel/network.hpp"
 #include "serve/processes.hpp"
@@ -34,79 +32,162 @@ TEST(ClockTest, RestartsHostOfClientThatRetries) {
   EXPECT_GE(sender.endpoint.get_time(), 1s);
 }
 
-// Returns the status of an empty write of `host` to itself, after a sleep that is below a tick.
-spray_write_status complete_periodic_write(Host& host) {
-  std::this_thread::sleep_for(2ms);
+// Returns the status of an empty write of `host` to itself.
+spray_write_status complete_own_write(Host& host) {
   spray_write write = make_write(host.connect_to(host), host.region.get_key(), 0, {});
   write.flags = 0;
   return host.complete_write(write);
 }
 
-TEST(SlowClockTest, ReachesFaultBesideClientThatWritesWithoutPause) {
+spray_write_status complete_periodic_write(Host& host) {
+  std::this_thread::sleep_for(2ms);
+  return complete_own_write(host);
+}
+
+void compute_for(cluster::Seconds cpu_time) {
+  const double end_time = cluster::read_clock_seconds(CLOCK_THREAD_CPUTIME_ID) + cpu_time.count();
+  while (cluster::read_clock_seconds(CLOCK_THREAD_CPUTIME_ID) < end_time) {
+  }
+}
+
+// Steps run back to back, so the fabric is never idle.
+constexpr const char* kBusyScenario = R"(
+[job]
+steps = 1000
+step_period = "1us"
+[[traffic]]
+pattern = "permutation"
+hosts = "1-6"
+size = "1GiB"
+)";
+
+// Far above an empty write's 12 us, and below the shortest credit of idle time.
+constexpr auto kMaxWriteTime = 100us;
+
+TEST(ClockTest, RestartsHostOfClientThatRetriesWithoutSleep) {
+  const ServeProcess cluster(
+      "[[fault]]\ntarget = 'host'\nhost = 0\nkind = 'crash'\nduration = '300ms'\n");
+  Host host(0, cluster.make_options("0"));
+  const auto deadline = cluster::Clock::now() + kTestTimeout;
+  while (complete_own_write(host) != SPRAY_WRITE_OK) {
+    ASSERT_LT(cluster::Clock::now(), deadline);
+  }
+  EXPECT_GE(host.endpoint.get_time(), 300ms);
+}
+
+TEST(ClockTest, ReachesFaultBesideWriterThatHasReadClock) {
   const ServeProcess cluster(
       "[[fault]]\ntarget = 'host'\nhost = 0\nkind = 'crash'\nat = '500ms'\n");
-  // A client that has read the clock delays no fault once it has left.
-  static_cast<void>(Endpoint(cluster.make_options("1")).get_time());
   Host host(0, cluster.make_options("0"));
+  std::ignore = host.endpoint.get_time();
   wait_until([&] { return complete_periodic_write(host) == SPRAY_WRITE_HOST_CRASHED; });
+  EXPECT_GE(host.endpoint.get_time(), 500ms);
 }
 
-// The timing client only reads the clock, more than a tick apart. A fault is always ahead.
-TEST(SlowClockTest, SkipsNoIdleTimeWhileClientTimesWritesOfAnother) {
-  std::string scenario_text;
-  for (int time_ms = 50; time_ms <= 10'000; time_ms += 50) {
-    scenario_text += fmt::format(
-        "[[fault]]\ntarget = 'nic'\nnic = 15\nkind = 'down'\nat = '{}ms'\nduration = '1ms'\n",
-        time_ms);
-  }
-  const ServeProcess cluster(scenario_text);
-  const Endpoint timing_endpoint(cluster.make_options("1"));
-  Host host(0, cluster.make_options("0"));
-  const auto record_time = cluster::Clock::now() + cluster::ClockPacer::kMaxLag + 500ms;
-
-  std::vector<std::chrono::nanoseconds> durations;
-  while (durations.size() < 21) {
-    const std::chrono::nanoseconds start_time = timing_endpoint.get_time();
-    for (int index = 0; index < 10; ++index) {
-      ASSERT_EQ(complete_periodic_write(host), SPRAY_WRITE_OK);
-    }
-    const std::chrono::nanoseconds duration = timing_endpoint.get_time() - start_time;
-    if (cluster::Clock::now() >= record_time) {
-      durations.push_back(duration);
-    }
-  }
-
-  // The idle clock also runs in a trial that a loaded machine delays beyond the grace period.
-  std::ranges::sort(durations);
-  EXPECT_LT(durations[durations.size() / 2], 1ms);
-}
-
-// The waiting client only reads the clock. The median advance counts, since the idle clock also
-// runs in a trial that a loaded machine delays beyond the grace period.
-TEST(KnownIssueClockPacerSlowTest, AdvancesClockForWaitingClientBesideWriter) {
+// The writes alone would advance the clock by 12 us each.
+TEST(ClockTest, AdvancesForWaitingClientBesideWriter) {
   const ServeProcess cluster;
   Host host(0, cluster.make_options());
   const Endpoint waiting_endpoint(cluster.make_options());
-  static_cast<void>(host.endpoint.get_time());
-  const auto record_time = cluster::Clock::now() + cluster::ClockPacer::kMaxLag + 2s;
+  const std::chrono::nanoseconds end_time = host.endpoint.get_time() + 200ms;
 
-  std::vector<std::chrono::nanoseconds> advances;
-  while (advances.size() < 21) {
-    const bool is_recorded = cluster::Clock::now() >= record_time;
-    const std::chrono::nanoseconds start_time = waiting_endpoint.get_time();
-    std::chrono::nanoseconds end_time = start_time;
-    for (int index = 0; index < 20; ++index) {
-      ASSERT_EQ(complete_periodic_write(host), SPRAY_WRITE_OK);
-      end_time = waiting_endpoint.get_time();
-    }
-    if (is_recorded) {
-      advances.push_back(end_time - start_time);
-    }
+  for (int write_count = 0; waiting_endpoint.get_time() < end_time; ++write_count) {
+    ASSERT_LT(write_count, 2000);
+    ASSERT_EQ(complete_periodic_write(host), SPRAY_WRITE_OK);
   }
+}
 
-  std::ranges::sort(advances);
-  const std::chrono::nanoseconds median_advance = advances[advances.size() / 2];
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(median_advance, 10ms), "median_advance");
+TEST(ClockTest, AdvancesForClientThatReadsItInLoop) {
+  const ServeProcess cluster;
+  const Endpoint endpoint(cluster.make_options());
+  const auto deadline = cluster::Clock::now() + kTestTimeout;
+  for (const auto end_time = endpoint.get_time() + 50ms; endpoint.get_time() < end_time;) {
+    ASSERT_LT(cluster::Clock::now(), deadline);
+  }
+}
+
+TEST(ClockTest, CountsNoComputationWhileClientTimesWritesOfAnother) {
+  for (const char* scenario_text : {"", kBusyScenario}) {
+    const ServeProcess cluster(scenario_text);
+    const Endpoint timing_endpoint(cluster.make_options("1"));
+    Host host(0, cluster.make_options("0"));
+    const std::chrono::nanoseconds start_time = timing_endpoint.get_time();
+    for (const auto cpu_time : {0ms, 2ms, 20ms, 150ms}) {
+      compute_for(cpu_time);
+      ASSERT_EQ(complete_own_write(host), SPRAY_WRITE_OK);
+    }
+    compute_for(2ms);  // The library reuses a time for 1 ms.
+    EXPECT_LT(timing_endpoint.get_time() - start_time, 2 * kMaxWriteTime) << scenario_text;
+  }
+}
+
+// A library such as MPI polls several times before it returns to the program.
+TEST(ClockTest, CountsNoComputationAfterEmptyPolls) {
+  const ServeProcess cluster(kBusyScenario);
+  Host host(0, cluster.make_options("0"));
+  const std::chrono::nanoseconds start_time = host.endpoint.get_time();
+  const auto deadline = cluster::Clock::now() + kTestTimeout;
+  for (int index = 0; index < 4; ++index) {
+    host.endpoint.post_write(make_write(host.connect_to(host), host.region.get_key(), 0, {}));
+    for (int completion_count = 0; completion_count < 2;) {
+      ASSERT_LT(cluster::Clock::now(), deadline);
+      completion_count += host.has_completion() ? 1 : 0;
+    }
+    for (int poll_count = 0; poll_count < 8; ++poll_count) {
+      ASSERT_FALSE(host.has_completion());
+    }
+    compute_for(20ms);
+  }
+  EXPECT_LT(host.endpoint.get_time() - start_time, 2 * kMaxWriteTime);
+}
+
+// The stops are shorter and longer than the silence after which others' writes go on.
+TEST(ClockTest, CountsNoStopOfReceiver) {
+  const ServeProcess cluster(kBusyScenario, {"--workers=2", "--worker-timeout=120s"});
+  const ReceiverProcess receiver(cluster.make_options("15"), 1);
+  Host host(0, cluster.make_options("0"));
+  const std::vector source = generate_bytes(1, 1);
+  const spray_peer peer = host.endpoint.connect_peer(receiver.address);
+  for (const auto stop_time : {300ms, 1500ms}) {
+    receiver.process->pause_process();
+    const std::chrono::nanoseconds start_time = host.endpoint.get_time();
+    host.endpoint.post_write(make_write(peer, ReceiverProcess::kKey, 0, source));
+    std::this_thread::sleep_for(stop_time);
+    receiver.process->resume_process();
+    ASSERT_EQ(host.wait_for_statuses(1).front(), SPRAY_WRITE_OK);
+    EXPECT_LT(host.endpoint.get_time() - start_time, kMaxWriteTime);
+  }
+}
+
+TEST(ClockTest, CountsNoStopOfSimulator) {
+  const ServeProcess cluster("", {"--workers=2", "--worker-timeout=120s"});
+  Host host(0, cluster.make_options("0"));
+  spray_write write = make_write(host.connect_to(host), host.region.get_key(), 0, {});
+  write.flags = 0;
+  for (const bool stops_gateway : {false, true}) {
+    const std::chrono::nanoseconds start_time = host.endpoint.get_time();
+    kill(stops_gateway ? cluster.get_process_id() : cluster.get_worker_id(1), SIGSTOP);
+    host.endpoint.post_write(write);
+    std::this_thread::sleep_for(200ms);
+    kill(stops_gateway ? cluster.get_process_id() : cluster.get_worker_id(1), SIGCONT);
+    ASSERT_EQ(host.wait_for_statuses(1).front(), SPRAY_WRITE_OK);
+    EXPECT_LT(host.endpoint.get_time() - start_time, kMaxWriteTime);
+  }
+}
+
+TEST(SlowClockTest, ServesOthersOnlyAsNeededBesideEndlessComputation) {
+  const ServeProcess cluster;
+  Host host(0, cluster.make_options("0"));
+  const std::jthread computing_thread([](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+    }
+  });
+  const std::chrono::nanoseconds start_time = host.endpoint.get_time();
+  ASSERT_EQ(complete_own_write(host), SPRAY_WRITE_OK);
+  std::this_thread::sleep_for(100ms);
+  EXPECT_LT(host.endpoint.get_time() - start_time, kMaxWriteTime);
+
+  wait_until([&] { return host.endpoint.get_time() > start_time + 50ms; });
 }
 
 TEST(ClockTest, CompletesWritesBesideClientThatStopsDuringUpload) {
@@ -116,30 +197,18 @@ TEST(ClockTest, CompletesWritesBesideClientThatStopsDuringUpload) {
   const cluster::ChannelPointer channel = network.connect_to(
       cluster::parse_address(cluster.get_address(), ""), {}, {[](const cluster::Bytes&) {}, {}});
   channel->send_message(cluster::serialize_values(attach::AttachRequest{}));
-  channel->send_message(
-      cluster::encode_message<attach::ClientMessage>(attach::WriteBatch{0, true, {}, {}}));
+  channel->send_message(cluster::encode_message<attach::ClientMessage>(attach::WriteBatch{}));
   const spray_write write = make_write(host.connect_to(host), host.region.get_key(), 0, {});
 
   for (int index = 0; index < 20; ++index) {
     host.endpoint.post_write(write);
     int completion_count = 0;
     wait_until([&] {
-      const Region region = host.endpoint.register_memory(host.memory);  // Counts as activity.
+      const Region region = host.endpoint.register_memory(host.memory);
       completion_count += host.has_completion() ? 1 : 0;
       return completion_count == 2;
     });
   }
-}
-
-TEST(ClockTest, LimitsHoldOfUploadThatNeverEnds) {
-  serve::UploadHolds holds;
-  const cluster::Clock::time_point start_time{1h};
-  holds.extend_hold(0, start_time);
-  EXPECT_EQ(holds.get_remaining_duration(start_time), cluster::ClockPacer::kGracePeriod);
-
-  const cluster::Clock::time_point end_time = start_time + serve::UploadHolds::kMaxDuration;
-  holds.extend_hold(0, end_time);
-  EXPECT_EQ(holds.get_remaining_duration(end_time), 0ms);
 }
 
 TEST(ClockTest, AdvancesIdleClockAtWallSpeedAtMostWithLongWindows) {

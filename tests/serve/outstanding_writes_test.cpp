@@ -13,14 +13,13 @@ namespace spray::serve {
 namespace {
 
 using attach::kPeerWindowSize;
-using attach::kProtocolVersion;
 
 class OutstandingWritesTest : public testing::Test {
  protected:
   static constexpr NicId kPeerCount = attach::kClientWindowSize / kPeerWindowSize;
 
   void add_batch(const attach::WriteBatch& batch) {
-    writes_.add_batch(batch, version_, [](nic::ClientId) { return false; });
+    writes_.add_batch(batch, [](nic::ClientId) { return false; });
   }
 
   void add_write(nic::ClientId peer, NicId nic, std::uint32_t size = kPeerWindowSize,
@@ -41,7 +40,6 @@ class OutstandingWritesTest : public testing::Test {
     }
   }
 
-  std::uint32_t version_ = kProtocolVersion;
   OutstandingWrites writes_;
   attach::WriteBatch batch_;
 };
@@ -55,22 +53,13 @@ TEST_F(OutstandingWritesTest, RefusesWritesBeyondClientWindow) {
   EXPECT_THROW(add_write(kPeerCount + 1, kPeerCount + 1, attach::kReservedPeerSize / 2), RunError);
 }
 
-// The library of 0.2.0 has no such window.
-TEST_F(OutstandingWritesTest, AcceptsWritesOfVersion2BeyondClientWindow) {
-  version_ = 2;
-  fill_client_window();
-  EXPECT_NO_THROW(add_write(kPeerCount + 1, kPeerCount + 1));
-}
-
-TEST_F(OutstandingWritesTest, RefusesWritesOfEveryVersionBeyondPeerWindow) {
+TEST_F(OutstandingWritesTest, RefusesWritesBeyondPeerWindow) {
   constexpr std::uint32_t kHigh = nic::ClientCommand::kHasHighPriority;
-  for (version_ = attach::kMinProtocolVersion; version_ <= kProtocolVersion; ++version_) {
-    for (const std::uint32_t flags : {0U, kHigh}) {
-      writes_ = {};
-      add_write(1, 1);
-      add_write(1, 1, 0, kHigh);
-      EXPECT_THROW(add_write(2, 1, 0, flags), RunError) << version_;
-    }
+  for (const std::uint32_t flags : {0U, kHigh}) {
+    writes_ = {};
+    add_write(1, 1);
+    add_write(1, 1, 0, kHigh);
+    EXPECT_THROW(add_write(2, 1, 0, flags), RunError);
   }
 }
 

@@ -57,14 +57,13 @@ class ServeProcess {
   void resume_process() const { process_->resume_process(); }
   void kill_process() { process_->kill_process(); }
   [[nodiscard]] pid_t get_process_id() const { return process_->get_id(); }
+  [[nodiscard]] pid_t get_worker_id(std::size_t index) const;
 
   // Runs `spray COMMAND ADDRESS ARGUMENTS`, and returns the start of its output.
   [[nodiscard]] std::string run_command(const std::string& command,
                                         std::vector<std::string> arguments = {}) const;
 
  private:
-  [[nodiscard]] pid_t get_worker_id(std::size_t index) const;
-
   TemporaryDirectory directory_;
   std::optional<ChildProcess> process_;
   std::string address_;

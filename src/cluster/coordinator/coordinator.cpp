@@ -34,7 +34,8 @@ class Coordinator {
       : options_(options),
         secret_(options.listen_address ? options.secret : generate_secret()),
         network_(make_credentials(secret_)),
-        client_service_(options.make_client_service ? options.make_client_service() : nullptr),
+        client_service_(options.make_client_service ? options.make_client_service(network_)
+                                                    : nullptr),
         membership_(options.worker_timeout),
         start_policy_(options.worker_timeout, options.join_timeout) {
     // What can refuse the run goes before what changes the output directory.

@@ -12,6 +12,7 @@
 #include "cluster/coordinator/planner.hpp"
 #include "cluster/coordinator/run_directory.hpp"
 #include "cluster/worker/worker.hpp"
+#include "net/channel/network.hpp"
 #include "sim/engine/simulation.hpp"
 
 namespace spray::cluster {
@@ -37,7 +38,7 @@ struct CoordinatorOptions {
   // After an interrupt: whether the workers should wait for the next coordinator, and not exit.
   std::function<bool()> expects_successor = [] { return false; };
   // Optional, and together. The run then serves attached clients until it is interrupted.
-  std::function<std::unique_ptr<ClientService>()> make_client_service;
+  std::function<std::unique_ptr<ClientService>(Network&)> make_client_service;
   std::function<void(const Address&)> announce_address;
   // Optional. Supplies every worker, and takes them back at the end. The run then waits for enough
   // workers until it is interrupted.

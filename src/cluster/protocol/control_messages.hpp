@@ -210,13 +210,22 @@ struct RemoveRunImages {
   std::uint64_t run_id = 0;
 };
 
-// What rank 0 needs to know about the attached clients in order to pace the clock.
+enum class ClockMode : std::uint64_t {
+  kHold,
+  kRunWrites,  // The clock advances only while a client's write is open.
+  kRun
+};
+
+// How far the attached clients let the clock advance: see serve::ClockPacer.
 struct GatewayStatus {
-  std::uint64_t input_count = 0;   // Sent to all owners in this epoch.
-  Picoseconds client_time{0};      // The latest time that a client has been told.
-  std::uint64_t is_active = 0;     // A client has just made a request or received a write.
-  Clock::duration upload_hold{0};  // How long to wait for the writes that clients have announced.
-  std::uint64_t is_measuring = 0;  // A client that has read the clock is attached.
+  std::uint64_t input_count = 0;  // Sent to all owners in this epoch.
+  std::uint64_t round_count = 0;  // The ClientReport rounds that `mode` accounts for.
+  Picoseconds client_time{0};     // The latest time that a client has been told.
+  ClockMode mode = ClockMode::kHold;
+  Picoseconds idle_time_limit{0};       // Time without events passes only up to this.
+  std::uint64_t time_query_number = 0;  // Rank 0 returns each new one in a ClientReport.
+
+  bool operator==(const GatewayStatus&) const = default;
 };
 
 struct ClientOrder {
@@ -417,12 +426,15 @@ struct ClientReport {
   std::uint64_t round_number = 0;    // Counts the epoch's rounds that have reports.
   std::uint64_t reporter_count = 0;  // Owners that report this round.
   Picoseconds time{0};
+  std::uint64_t open_write_count = 0;      // At all owners.
+  std::uint64_t time_query_number = 0;     // From rank 0, whose round obeyed that GatewayStatus.
   std::vector<nic::ClientOutput> outputs;  // Without payloads. None if only the time is new.
   std::vector<ClientPayload> payloads;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(round_number, reporter_count, time, outputs, payloads);
+    archive(round_number, reporter_count, time, open_write_count, time_query_number, outputs,
+            payloads);
   }
 };
 

@@ -10,16 +10,16 @@
 #include <set>
 #include <utility>
 
+#include "cluster/serve/clock_pacer.hpp"
 #include "cluster/serve/completion_gate.hpp"
 #include "cluster/serve/input_window.hpp"
 #include "cluster/serve/nic_allocator.hpp"
 #include "cluster/serve/output_queue.hpp"
 #include "cluster/serve/outstanding_writes.hpp"
-#include "cluster/serve/upload_holds.hpp"
-#include "cluster/worker/clock_pacer.hpp"
 #include "host/attach/protocol.hpp"
 #include "net/channel/authentication.hpp"
 #include "net/channel/log.hpp"
+#include "sim/engine/model.hpp"
 
 namespace spray::serve {
 namespace {
@@ -54,17 +54,21 @@ struct Client {
   OutstandingWrites writes;
   std::set<nic::ClientId> hidden_failure_peers;  // The latest completion had Entry::hides_failure.
   std::map<NicId, nic::ClientSplitWrite> split_writes;  // To this client, by source NIC.
-  std::shared_ptr<InputWindow> input_window = std::make_shared<InputWindow>();
+  std::shared_ptr<InputWindow> input_window;
   OutputQueue outputs;
   std::uint64_t forwarded_size = 0;  // Of the payloads that still count towards the owner's window.
   CompletionGate gate;
-  std::uint32_t protocol_version = attach::kMinProtocolVersion;
 };
 
 class Gateway final : public cluster::ClientService {
  public:
-  Gateway(const Topology& topology, cluster::Milliseconds client_timeout)
-      : topology_(topology), allocator_(topology), liveness_(compute_liveness(client_timeout)) {}
+  Gateway(const Topology& topology, cluster::Milliseconds client_timeout,
+          TaskScheduler schedule_task)
+      : topology_(topology),
+        allocator_(topology),
+        liveness_(compute_liveness(client_timeout)),
+        schedule_task_(std::move(schedule_task)),
+        pacer_(engine::get_window_duration(topology.get_config())) {}
 
   bool accept_client(const ChannelPointer& channel, cluster::ByteSpan first_message) override {
     attach::AttachRequest request;
@@ -77,13 +81,7 @@ class Gateway final : public cluster::ClientService {
     }
     attach::AttachReply reply;
     try {
-      Client& client = add_client(channel, choose_nic(request));
-      client.protocol_version = request.version;
-      if (request.version > 2) {
-        client.input_window->enable_credits(channel);
-      } else {
-        clock_readers_.insert(client.nic);  // It can read the clock without a request.
-      }
+      const Client& client = add_client(channel, choose_nic(request));
       reply.address = {cluster_id_, client.id, client.nic,
                        topology_.get_location(client.nic).plane_mask};
       reply.liveness = liveness_;
@@ -93,6 +91,7 @@ class Gateway final : public cluster::ClientService {
       channel->set_handlers(cluster::make_refusing_handlers());
     }
     channel->send_message(cluster::serialize_values(reply));
+    update_clock();
     return true;
   }
 
@@ -102,7 +101,7 @@ class Gateway final : public cluster::ClientService {
     owners_ = std::move(owners);
     pending_rounds_.clear();
     next_round_number_ = 0;
-    upload_holds_ = {};
+    pacer_.start_epoch();
     replaced_gates_.clear();
     // Rank 0 starts the clock once it knows of no input in transit, so it hears of all at once.
     input_count_ =
@@ -116,12 +115,18 @@ class Gateway final : public cluster::ClientService {
       client.writes = {};
       client.split_writes.clear();
       ++client.restart_count;
-      if (client.channel || client.has_crashed) {
+      if (client.channel) {
+        pacer_.record_restart(nic);
         send_message(client, attach::NicRestarted{});
-        send_order(get_owner_rank(nic), make_attach_input(client), /*is_active=*/false);
       }
     }
-    send_order(0, {}, /*is_active=*/false);
+    update_pacer();
+    for (const auto& [nic, client] : clients_) {
+      if (client.channel || client.has_crashed) {
+        send_order(get_owner_rank(nic), make_attach_input(client));
+      }
+    }
+    send_order(0, {});
   }
 
   void handle_report(std::uint64_t epoch, cluster::ClientReport report) override {
@@ -135,6 +140,7 @@ class Gateway final : public cluster::ClientService {
          round = pending_rounds_.erase(round), ++next_round_number_) {
       commit_round(round->second);
     }
+    update_clock();
   }
 
   [[nodiscard]] std::string format_status() const override {
@@ -144,10 +150,11 @@ class Gateway final : public cluster::ClientService {
  private:
   [[nodiscard]] NicId choose_nic(const attach::AttachRequest& request) const {
     const std::uint32_t nic_count = topology_.get_config().get_nic_count();
-    if (request.version < attach::kMinProtocolVersion ||
-        request.version > attach::kProtocolVersion) {
-      throw InputError(fmt::format("libspray has protocol version {}, and spray serve version {}",
-                                   request.version, attach::kProtocolVersion));
+    if (request.version != attach::kProtocolVersion) {
+      throw InputError(
+          fmt::format("libspray has attach protocol version {}, and spray serve version {}; "
+                      "use the libspray of the same release as spray serve",
+                      request.version, attach::kProtocolVersion));
     }
     if (request.nic == attach::kAnyNic) {
       if (const std::optional<NicId> nic = allocator_.find_free_nic()) {
@@ -177,16 +184,21 @@ class Gateway final : public cluster::ClientService {
     client.id = ++last_client_id_;
     client.nic = nic;
     client.channel = channel;
+    client.input_window = std::make_shared<InputWindow>(channel);
+    pacer_.add_client(nic);
     channel->set_liveness(liveness_);
     channel->set_handlers(
         {[this, &client](const cluster::Bytes& bytes) {
            auto message = cluster::decode_message<attach::ClientMessage>(bytes);
+           pacer_.record_message(client.nic);
            std::visit([&](auto& body) { handle_message(client, std::move(body)); }, message);
+           update_clock();
          },
          [this, &client](cluster::CloseReason reason, const std::string& description) {
            cluster::log_event(
                fmt::format("the client on NIC {} has crashed: {}", client.nic, description));
            handle_disconnection(client, reason);
+           update_clock();
          },
          [this, &client] { return_payload_window(client); }, 2 * attach::kMaxBatchSize,
          kMaxQueuedOutputSize, [&client] { return client.input_window->is_congested(); }});
@@ -235,11 +247,13 @@ class Gateway final : public cluster::ClientService {
       cluster::deserialize_values(bytes, message);
       client->gate.record_confirmation_count(message.count);
       release_completions(*client);
+      update_clock();
     };
     const auto handle_close = [this, client](cluster::CloseReason, const std::string&) {
       client->confirmation_channel = nullptr;
       if (client->is_disconnected) {
         remove_client(*client, CommandKind::kCrash);
+        update_clock();
       }
     };
     channel->set_liveness({attach::kInfiniteInterval, attach::kInfiniteInterval});
@@ -279,8 +293,7 @@ class Gateway final : public cluster::ClientService {
     }
     allocator_.release_nic(client.nic);
     --attached_count_;
-    clock_readers_.erase(client.nic);
-    upload_holds_.end_hold(client.nic);
+    pacer_.remove_client(client.nic);
     client.has_crashed = kind == CommandKind::kCrash;
     closed_flags_[client.id] = !client.has_crashed;
     client.region_sizes.clear();
@@ -321,10 +334,12 @@ class Gateway final : public cluster::ClientService {
                   client.region_sizes.erase(command.key) == 1);
     }
     client.request_number = request.request_number;
+    pacer_.handle_region_request(client.nic);
     send_input({client.id, client.nic, client.request_number, {command}, {}});
   }
 
   void handle_message(Client& client, attach::WriteBatch batch) {
+    pacer_.handle_batch(client.nic);
     const std::uint64_t credit_size = attach::get_charged_size(batch);
     if (batch.restart_count != client.restart_count) {
       client.input_window->return_credit(credit_size);
@@ -333,13 +348,8 @@ class Gateway final : public cluster::ClientService {
     for (const nic::ClientCommand& command : batch.commands) {
       validate_peer(client, command);
     }
-    client.writes.add_batch(batch, client.protocol_version,
+    client.writes.add_batch(batch,
                             [this](nic::ClientId peer) -> bool { return closed_flags_[peer]; });
-    if (batch.has_successor) {
-      upload_holds_.extend_hold(client.nic, cluster::Clock::now());
-    } else {
-      upload_holds_.end_hold(client.nic);
-    }
     if (batch.commands.empty()) {
       client.input_window->return_credit(credit_size);
     } else {
@@ -358,21 +368,21 @@ class Gateway final : public cluster::ClientService {
   void handle_message(Client& client, attach::Confirmation /*message*/) {
     client.gate.record_confirmation();
     release_completions(client);
-    if (cluster::Clock::now() >= next_activity_time_) {
-      send_order(0, {}, /*is_active=*/true);
-    }
   }
 
   void handle_message(const Client& client, attach::TimeRequest /*message*/) {
-    if (clock_readers_.insert(client.nic).second && !owners_.empty()) {
-      send_order(0, {}, /*is_active=*/false);
-    }
-    send_message(client, attach::TimeReply{time_});
+    pacer_.handle_time_request(client.nic);
   }
+
+  void handle_message(const Client& client, attach::StateReport report) {
+    pacer_.handle_report(client.nic, report);
+  }
+
+  static void handle_message(const Client& /*client*/, attach::PingReply /*message*/) {}
 
   // Placements go first, so that each gate knows what the round's completions depend on.
   void commit_round(std::vector<cluster::ClientReport>& reports) {
-    time_ = std::max(time_, reports.front().time);
+    pacer_.handle_round(reports);
     std::vector<std::pair<Client*, nic::ClientOutput*>> outputs;
     for (cluster::ClientReport& report : reports) {
       for (nic::ClientOutput& output : report.outputs) {
@@ -434,20 +444,24 @@ class Gateway final : public cluster::ClientService {
     }
   }
 
-  void send_outputs(Client& client) const {
+  void send_outputs(Client& client) {
     while (std::optional<nic::ClientOutput> output = client.outputs.take_output()) {
       client.forwarded_size += output->payload.size();
-      if (client.protocol_version > 1) {
-        send_message(client, attach::EvidenceIncrements{std::move(output->evidence_increments)});
-      }
-      send_message(client, attach::NicEvents{time_, std::move(*output)});
+      send_events(client, std::move(*output));
     }
+    pacer_.set_backlog(client.nic, !client.outputs.is_empty());
+  }
+
+  void send_events(const Client& client, nic::ClientOutput output) {
+    pacer_.record_output(client.nic, output);
+    send_message(client, attach::NicEvents{pacer_.get_time(), std::move(output)});
   }
 
   // The client's socket has taken all that was sent to it.
   void return_payload_window(Client& client) {
     if (client.forwarded_size >= cluster::ClientPayload::kWindowSize / 4) {
       send_input({client.id, client.nic, 0, {}, {}}, std::exchange(client.forwarded_size, 0));
+      update_clock();
     }
   }
 
@@ -505,7 +519,7 @@ class Gateway final : public cluster::ClientService {
       }
     }
     for (auto& [sender, output] : outputs) {
-      send_message(*sender, attach::NicEvents{time_, std::move(output)});
+      send_events(*sender, std::move(output));
     }
   }
 
@@ -533,23 +547,47 @@ class Gateway final : public cluster::ClientService {
     }
     ++input_count_;
     const std::uint32_t rank = get_owner_rank(input.nic);
-    send_order(rank, std::move(input), /*is_active=*/true, forwarded_size, credit_size);
-    if (rank != 0) {
-      send_order(0, {}, /*is_active=*/true);
+    send_order(rank, std::move(input), forwarded_size, credit_size);
+  }
+
+  [[nodiscard]] cluster::GatewayStatus get_status() const {
+    cluster::GatewayStatus status = pacer_.get_status();
+    status.input_count = input_count_;
+    return status;
+  }
+
+  void update_pacer() {
+    const cluster::Clock::time_point now = cluster::Clock::now();
+    for (const ClockPacer::Message& message : pacer_.update_status(now)) {
+      send_message(clients_.at(message.nic), message.body);
+    }
+    if (const auto deadline = pacer_.get_deadline(); deadline < timer_deadline_) {
+      schedule_task_(deadline - now, [this, deadline] {
+        if (deadline == timer_deadline_) {
+          timer_deadline_ = cluster::Clock::time_point::max();
+          update_clock();
+        }
+      });
+      timer_deadline_ = deadline;
     }
   }
 
-  void send_order(std::uint32_t rank, nic::ClientInput input, bool is_active,
-                  std::uint64_t forwarded_size = 0, std::uint64_t credit_size = 0) {
-    const cluster::Clock::time_point now = cluster::Clock::now();
-    if (is_active) {
-      next_activity_time_ = now + cluster::ClockPacer::kGracePeriod / 10;
+  // Ends the handling of every message, so that rank 0 never sees a state in between.
+  void update_clock() {
+    update_pacer();
+    // Rank 0 is never behind a time that it has reported, other than at the start of an epoch.
+    sent_status_.client_time = pacer_.get_time();
+    if (!owners_.empty() && get_status() != sent_status_) {
+      send_order(0, {});
     }
-    const cluster::GatewayStatus status{.input_count = input_count_,
-                                        .client_time = time_,
-                                        .is_active = is_active ? 1U : 0U,
-                                        .upload_hold = upload_holds_.get_remaining_duration(now),
-                                        .is_measuring = clock_readers_.empty() ? 0U : 1U};
+  }
+
+  void send_order(std::uint32_t rank, nic::ClientInput input, std::uint64_t forwarded_size = 0,
+                  std::uint64_t credit_size = 0) {
+    const cluster::GatewayStatus status = get_status();
+    if (rank == 0) {
+      sent_status_ = status;
+    }
     const Client* const client = find_client(input.client, input.nic);
     cluster::Bytes message = cluster::encode_message<cluster::Order>(
         cluster::ClientOrder{epoch_, status, std::move(input), forwarded_size});
@@ -565,6 +603,9 @@ class Gateway final : public cluster::ClientService {
   const Topology& topology_;
   NicAllocator allocator_;
   cluster::Liveness liveness_;
+  TaskScheduler schedule_task_;
+  ClockPacer pacer_;
+  cluster::Clock::time_point timer_deadline_ = cluster::Clock::time_point::max();
   std::uint64_t cluster_id_ = cluster::generate_id();
   std::map<NicId, Client> clients_;
   // Of the clients whose NIC has a later one, at least while a write to them is outstanding.
@@ -572,16 +613,12 @@ class Gateway final : public cluster::ClientService {
   std::atomic<std::size_t> attached_count_ = 0;
   nic::ClientId last_client_id_ = 0;
   std::vector<bool> closed_flags_{false};  // By client id: whether it has closed its endpoint.
-  Picoseconds time_{0};                    // The latest of any epoch.
 
   std::uint64_t epoch_ = 0;
   std::vector<std::uint32_t> leaf_owners_;
   std::vector<ChannelPointer> owners_;
   std::uint64_t input_count_ = 0;
-  UploadHolds upload_holds_;
-  // The clients that have read the simulated clock. Each may be timing the writes of any client.
-  std::set<NicId> clock_readers_;
-  cluster::Clock::time_point next_activity_time_;  // Rank 0 needs no reminder before this.
+  cluster::GatewayStatus sent_status_;  // To rank 0.
   std::map<std::uint64_t, std::vector<cluster::ClientReport>> pending_rounds_;
   std::uint64_t next_round_number_ = 0;
 };
@@ -589,8 +626,9 @@ class Gateway final : public cluster::ClientService {
 }  // namespace
 
 std::unique_ptr<cluster::ClientService> make_gateway(const Topology& topology,
-                                                     cluster::Milliseconds client_timeout) {
-  return std::make_unique<Gateway>(topology, client_timeout);
+                                                     cluster::Milliseconds client_timeout,
+                                                     TaskScheduler schedule_task) {
+  return std::make_unique<Gateway>(topology, client_timeout, std::move(schedule_task));
 }
 
 }  // namespace spray::serve

@@ -10,8 +10,7 @@ namespace spray::serve {
 // Bounds one client's orders in the channel to its owner. They can outlive the client.
 class InputWindow : public std::enable_shared_from_this<InputWindow> {
  public:
-  // Without this call the client gets no attach::UploadCredit, and only is_congested limits it.
-  void enable_credits(const cluster::ChannelPointer& client_channel) { channel_ = client_channel; }
+  explicit InputWindow(const cluster::ChannelPointer& client_channel) : channel_(client_channel) {}
 
   // The message counts until its channel has released it, which returns `credit_size`.
   [[nodiscard]] std::shared_ptr<const cluster::Bytes> make_counted_message(

@@ -15,6 +15,7 @@ class OutputQueue {
   void add_output(nic::ClientOutput output) { outputs_.push_back(std::move(output)); }
   void add_payload(cluster::Bytes payload) { payloads_.push_back(std::move(payload)); }
 
+  [[nodiscard]] bool is_empty() const { return outputs_.empty(); }
   // Returns the oldest output, unless it lacks its payload.
   [[nodiscard]] std::optional<nic::ClientOutput> take_output();
   // Empties the queue, and returns how many of its outputs needed a confirmation.

@@ -4,7 +4,7 @@
 
 namespace spray::serve {
 
-void OutstandingWrites::add_batch(const attach::WriteBatch& batch, std::uint32_t protocol_version,
+void OutstandingWrites::add_batch(const attach::WriteBatch& batch,
                                   const std::function<bool(nic::ClientId peer)>& is_closed) {
   std::uint64_t payload_size = 0;
   for (const nic::ClientCommand& command : batch.commands) {
@@ -17,8 +17,7 @@ void OutstandingWrites::add_batch(const attach::WriteBatch& batch, std::uint32_t
     const bool has_high_priority = (command.flags & nic::ClientCommand::kHasHighPriority) != 0;
     SPRAY_CHECK(load.charged_size < attach::kPeerWindowSize ||
                 (has_high_priority && load.high_priority_count == 0));
-    SPRAY_CHECK(protocol_version < 3 ||
-                attach::fits_client_window(charged_size_, load.charged_size, command.size));
+    SPRAY_CHECK(attach::fits_client_window(charged_size_, load.charged_size, command.size));
     if (command.kind == nic::ClientCommand::Kind::kUpload) {
       SPRAY_CHECK(&command == &batch.commands.back() &&
                   payload_size + batch.commands.size() * sizeof(command) >= attach::kMaxBatchSize);

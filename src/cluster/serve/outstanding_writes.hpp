@@ -12,8 +12,8 @@ namespace spray::serve {
 // One client's writes from their upload to their completion.
 class OutstandingWrites {
  public:
-  // Throws RunError if `batch` is malformed, or exceeds a window of `protocol_version`.
-  void add_batch(const attach::WriteBatch& batch, std::uint32_t protocol_version,
+  // Throws RunError if `batch` is malformed, or exceeds a window.
+  void add_batch(const attach::WriteBatch& batch,
                  const std::function<bool(nic::ClientId peer)>& is_closed);
   // Requires an outstanding write to `peer`, and removes the oldest. Returns whether `peer` had
   // closed before that write arrived.

@@ -9,6 +9,11 @@ namespace {
 
 // How often at most the gateway is told the time when no NIC has an event.
 constexpr Milliseconds kAnnouncementInterval{1};
+// The longest sleep between two rounds, which also carry the coordinator's directives.
+constexpr Milliseconds kMaxSleepTime{10};
+// While a write is open, a gap of this length between two events is not idle time. The transport's
+// pacing and loss timers then need no query of the clients.
+constexpr std::chrono::microseconds kMaxBusyGap{100};
 
 using CommandKind = nic::ClientCommand::Kind;
 
@@ -21,33 +26,28 @@ bool ends_with_command(const nic::ClientInput& input, std::initializer_list<Comm
 void ClientSummary::merge(const ClientSummary& other) {
   input_count += other.input_count;
   open_write_count += other.open_write_count;
-  crashed_write_count += other.crashed_write_count;
-  holding_client_count += other.holding_client_count;
-  ignores_holds |= other.ignores_holds;
+  waking_output_count += other.waking_output_count;
   reporter_count += other.reporter_count;
-  time_limit = std::min(time_limit, other.time_limit);
-  client_time = std::max(client_time, other.client_time);
-}
-
-AttachedNics::AttachedNics(const Scenario& scenario, engine::Partition& partition,
-                           const engine::StepController& controller, Mailbox<ClientOrder>& orders,
-                           std::uint64_t epoch, std::uint32_t rank)
-    : scenario_(scenario),
-      partition_(partition),
-      controller_(controller),
-      orders_(orders),
-      epoch_(epoch) {
-  if (rank == 0) {
-    pacer_.emplace();
+  if (other.has_gateway_status != 0) {
+    has_gateway_status = 1;
+    gateway_status = other.gateway_status;
   }
 }
 
+AttachedNics::AttachedNics(engine::Partition& partition, const engine::StepController& controller,
+                           Mailbox<ClientOrder>& orders, std::uint64_t epoch, std::uint32_t rank)
+    : partition_(partition),
+      controller_(controller),
+      orders_(orders),
+      epoch_(epoch),
+      is_rank_zero_(rank == 0) {}
+
 void AttachedNics::apply_orders(const engine::RoundCommand& command,
                                 const std::stop_token& stop_token) {
-  is_waiting_ = command.kind == engine::RoundKind::kWait;
   const Picoseconds time =
       command.kind == engine::RoundKind::kRunWindow ? command.time : controller_.get_time();
-  if (time >= resume_time_) {
+  const bool resumes_inputs = time >= resume_time_ && !deferred_inputs_.empty();
+  if (resumes_inputs) {
     for (auto& [nic, inputs] : std::exchange(deferred_inputs_, {})) {
       for (nic::ClientInput& input : inputs) {
         apply_input(std::exchange(input, {}), time);
@@ -55,8 +55,9 @@ void AttachedNics::apply_orders(const engine::RoundCommand& command,
     }
   }
   // The other owners wait for rank 0 in the exchange.
-  if (is_waiting_ && pacer_) {
-    if (auto order = orders_.wait_for_value(stop_token, pacer_->get_wake_time(Clock::now()))) {
+  if (command.kind == engine::RoundKind::kWait && is_rank_zero_ && !resumes_inputs &&
+      !has_input_in_transit_ && !needs_announcement()) {
+    if (auto order = orders_.wait_for_value(stop_token, Clock::now() + kMaxSleepTime)) {
       apply_order(std::move(*order), time);
     }
   }
@@ -66,8 +67,8 @@ void AttachedNics::apply_orders(const engine::RoundCommand& command,
 }
 
 void AttachedNics::apply_order(ClientOrder order, Picoseconds time) {
-  if (pacer_) {
-    pacer_->handle_gateway_status(order.status, Clock::now());
+  if (is_rank_zero_) {
+    gateway_status_ = order.status;
   }
   if (order.input.client == 0) {
     return;
@@ -97,14 +98,15 @@ void AttachedNics::apply_input(const nic::ClientInput& input, Picoseconds time) 
 }
 
 ClientSummary AttachedNics::summarize_round() {
-  ClientSummary summary{.input_count = input_count_};
-  const Clock::time_point now = Clock::now();
+  ClientSummary summary{.input_count = input_count_,
+                        .has_gateway_status = gateway_status_ ? 1U : 0U,
+                        .gateway_status = gateway_status_.value_or(GatewayStatus{})};
   ClientReport report;
+  report.time = controller_.get_time();
   for (auto& [nic, attachment] : attachments_) {
     summary.open_write_count += attachment.endpoint->get_open_write_count();
-    if (std::optional<nic::ClientOutput> output = attachment.endpoint->take_output()) {
-      summary.crashed_write_count += static_cast<std::uint64_t>(std::ranges::count(
-          output->completions, nic::kHostCrashedStatus, &nic::ClientCompletion::status));
+    if (std::optional<nic::ClientOutput> output = attachment.endpoint->take_output(report.time)) {
+      summary.waking_output_count += output->wakes_program() ? 1 : 0;
       if (!output->payload.empty()) {
         attachment.payloads.push_back(std::exchange(output->payload, {}));
       }
@@ -114,22 +116,13 @@ ClientSummary AttachedNics::summarize_round() {
          attachment.payloads.pop_front()) {
       attachment.reported_size += attachment.payloads.front().size();
       report.payloads.push_back({attachment.client, nic, std::move(attachment.payloads.front())});
-      attachment.hold_end = now + ClockPacer::kGracePeriod;
     }
-    summary.holding_client_count +=
-        !attachment.payloads.empty() && now < attachment.hold_end ? 1 : 0;
   }
-  report.time = controller_.get_time();
-  bool announces_time = false;
-  if (pacer_) {
-    summary.time_limit = pacer_->compute_time_limit(report.time, is_waiting_, now);
-    summary.ignores_holds = pacer_->allows_holds() ? 0 : 1;
-    summary.client_time = pacer_->get_client_time();
-    if (pacer_->is_ready() && report.time != announced_time_ && now >= next_announcement_time_) {
-      announces_time = true;
-      announced_time_ = report.time;
-      next_announcement_time_ = now + kAnnouncementInterval;
-    }
+  const bool announces_time = is_rank_zero_ && needs_announcement();
+  if (announces_time) {
+    announced_time_ = report.time;
+    next_announcement_time_ = Clock::now() + kAnnouncementInterval;
+    report.time_query_number = answered_query_number_ = obeyed_status_.time_query_number;
   }
   if (announces_time || !report.outputs.empty() || !report.payloads.empty()) {
     summary.reporter_count = 1;
@@ -138,41 +131,50 @@ ClientSummary AttachedNics::summarize_round() {
   return summary;
 }
 
-Picoseconds AttachedNics::find_scheduled_time() {
-  for (; fault_count_ < scenario_.faults.size(); ++fault_count_) {
-    const Fault& fault = scenario_.faults[fault_count_];
-    fault_times_.insert({fault.start, fault.end});
+bool AttachedNics::needs_announcement() const {
+  return obeyed_status_.time_query_number != answered_query_number_ ||
+         (is_ready_ && controller_.get_time() != announced_time_ &&
+          Clock::now() >= next_announcement_time_);
+}
+
+Picoseconds AttachedNics::compute_time_limit(const ClientSummary& merged) const {
+  const GatewayStatus& status = merged.gateway_status;
+  const Picoseconds time = controller_.get_time();
+  const Picoseconds hold_limit = time - Picoseconds{1};
+  // After a rollback, the clients' clocks stand still until the simulation is back at their time.
+  if (is_ready_ && time < status.client_time) {
+    return status.client_time - Picoseconds{1};
   }
-  fault_times_.erase(fault_times_.begin(), fault_times_.lower_bound(controller_.get_time()));
-  const Picoseconds fault_time = *fault_times_.begin();
-  if (controller_.get_step() == scenario_.job.step_count) {
-    return fault_time;
+  const bool has_open_write = merged.open_write_count != 0;
+  if (!is_ready_ || has_input_in_transit_ || status.round_count < required_round_count_ ||
+      (status.mode == ClockMode::kRunWrites && !has_open_write)) {
+    return hold_limit;
   }
-  const engine::RoundStatus& status = controller_.get_status();
-  const Picoseconds step_start = controller_.get_step_start();
-  return std::min(fault_time,
-                  status.open_count != 0 || status.blocked_count != 0
-                      ? std::max(step_start, status.next_event_time)
-                      : step_start + std::min(scenario_.job.step_period, kNever - step_start));
+  // The round runs the window that contains the limit.
+  const Picoseconds idle_limit = status.idle_time_limit - controller_.get_window_duration();
+  const Picoseconds gap = controller_.get_status().next_event_time - time;
+  if (status.mode == ClockMode::kHold) {
+    // Granted idle time passes before a client that reads the clock gets its answer.
+    return idle_limit > time && gap >= controller_.get_window_duration() ? idle_limit : hold_limit;
+  }
+  return std::max(idle_limit,
+                  has_open_write && gap > Picoseconds{0} && gap <= kMaxBusyGap ? time + gap : time);
 }
 
 std::optional<ClientReport> AttachedNics::finish_round(const ClientSummary& merged) {
-  const bool has_slow_receiver = merged.holding_client_count != 0;
-  const bool is_held = has_slow_receiver && merged.ignores_holds == 0;
-  time_limit_ = is_held ? controller_.get_time() - Picoseconds{1} : merged.time_limit;
-  client_time_ = merged.client_time;
-  if (pacer_) {
-    pacer_->handle_round(
-        {controller_.get_time(), controller_.get_status().next_event_time, merged.input_count,
-         merged.open_write_count, merged.crashed_write_count, controller_.get_window_duration(),
-         is_held, has_slow_receiver, find_scheduled_time()},
-        is_waiting_, Clock::now());
-  }
   if (report_) {
+    report_->open_write_count = merged.open_write_count;
     report_->round_number = reported_round_count_;
     report_->reporter_count = merged.reporter_count;
   }
   reported_round_count_ += merged.reporter_count != 0 ? 1 : 0;
+  if (merged.waking_output_count != 0) {
+    required_round_count_ = reported_round_count_;
+  }
+  obeyed_status_ = merged.gateway_status;
+  has_input_in_transit_ = merged.input_count < obeyed_status_.input_count;
+  is_ready_ |= merged.has_gateway_status != 0 && !has_input_in_transit_;
+  time_limit_ = compute_time_limit(merged);
   return std::exchange(report_, std::nullopt);
 }
 

@@ -94,8 +94,8 @@ void OwnerLoop::run_rounds() {
   progress_.setup_seconds = get_seconds_since(std::exchange(start_time_, Clock::now()));
   if (plan_.serves_clients) {
     controller_.set_min_step_start(plan_.committed_step_count, plan_.min_step_start);
-    attached_nics_.emplace(model_.scenario, partition_, controller_, context_.client_orders,
-                           plan_.epoch, context_.replica.rank);
+    attached_nics_.emplace(partition_, controller_, context_.client_orders, plan_.epoch,
+                           context_.replica.rank);
   }
   while (!stop_token_.stop_requested()) {
     const engine::RoundCommand command =

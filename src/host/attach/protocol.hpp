@@ -13,10 +13,8 @@
 // can be different builds, so no struct has padding and kProtocolVersion covers every layout.
 namespace spray::attach {
 
-inline constexpr std::uint32_t kProtocolVersion = 3;
-// Version 2 lacks only UploadCredit, kClientWindowSize, split writes and the confirmation channel.
-// Version 1 also has no EvidenceIncrements, and never sets ClientCommand::kHasHighPriority.
-inline constexpr std::uint32_t kMinProtocolVersion = 1;
+// The gateway refuses a client of any other version.
+inline constexpr std::uint32_t kProtocolVersion = 4;
 inline constexpr NicId kAnyNic = UINT32_MAX;
 // The NIC answers this request number once it has the client.
 inline constexpr std::uint64_t kAttachRequestNumber = 1;
@@ -33,7 +31,7 @@ inline constexpr std::uint64_t kMaxOpenRequestCount = 1 << 16;  // One for each 
 // outstanding one with high priority. It bounds the cluster's memory, and is many times a fabric's
 // bandwidth-delay product.
 inline constexpr std::uint64_t kPeerWindowSize = std::uint64_t{16} << 20;
-// From version 3 on, it also waits until less than this is outstanding to all peers.
+// It also waits until less than this is outstanding to all peers.
 inline constexpr std::uint64_t kClientWindowSize = std::uint64_t{4} << 30;
 // Each peer may have this much outstanding although kClientWindowSize is full, so that peers that
 // have stopped do not block the others. A larger write is then split.
@@ -94,13 +92,12 @@ struct RegionRequest {
 // kUpload and kPost commands. The gateway discards a batch from before the latest restart.
 struct WriteBatch {
   std::uint32_t restart_count = 0;
-  bool has_successor = false;  // The client sends another batch at once.
   std::vector<nic::ClientCommand> commands;
   cluster::Bytes payload;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(restart_count, has_successor, commands, payload);
+    archive(restart_count, commands, payload);
   }
 };
 
@@ -121,7 +118,28 @@ struct TimeRequest {
   void visit_state(Archive& /*archive*/) {}
 };
 
-using ClientMessage = std::variant<RegionRequest, WriteBatch, Confirmation, TimeRequest>;
+// Whether the client's process can act at the current simulated time.
+enum class ProgramState : std::uint64_t {
+  kRunning,
+  kWaiting,   // No thread is runnable, except in a polling loop.
+  kComputing  // It has run for ThreadMonitor::kMaxRunningTime without a wait.
+};
+
+// Follows every RegionRequest, the last WriteBatch of an upload, and every message from the gateway
+// that needs one. One report can cover several of those. Another one follows a report of kRunning.
+struct StateReport {
+  std::uint64_t event_count = 0;  // Of those messages from the gateway, since the attachment.
+  ProgramState state = ProgramState::kRunning;
+};
+
+// Answers a Ping, whatever the program does.
+struct PingReply {
+  template <typename Archive>
+  void visit_state(Archive& /*archive*/) {}
+};
+
+using ClientMessage =
+    std::variant<RegionRequest, WriteBatch, Confirmation, TimeRequest, StateReport, PingReply>;
 
 // ---- On the confirmation channel, a client's optional second connection.
 //
@@ -151,8 +169,7 @@ struct NicEvents {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(time);
-    output.visit_events(archive);
+    archive(time, output);
   }
 };
 
@@ -160,7 +177,12 @@ inline bool needs_confirmation(const nic::ClientOutput& output) {
   return !output.placements.empty() || !output.deliveries.empty();
 }
 
+inline bool needs_state_report(const nic::ClientOutput& output) {
+  return needs_confirmation(output) || output.wakes_program();
+}
+
 // The cluster has rolled back: no write that was posted before this message will complete.
+// It needs a StateReport.
 struct NicRestarted {
   template <typename Archive>
   void visit_state(Archive& /*archive*/) {}
@@ -168,16 +190,19 @@ struct NicRestarted {
 
 struct TimeReply {
   Picoseconds time{0};
+  std::uint64_t needs_state_report = 0;
 };
 
-// Precedes the NicEvents of the same round.
-struct EvidenceIncrements {
-  std::vector<transport::PlaneEvidence> planes;
-
+// Asks for a StateReport.
+struct StateQuery {
   template <typename Archive>
-  void visit_state(Archive& archive) {
-    archive(planes);
-  }
+  void visit_state(Archive& /*archive*/) {}
+};
+
+// Distinguishes a stopped client from one that is late with its StateReport.
+struct Ping {
+  template <typename Archive>
+  void visit_state(Archive& /*archive*/) {}
 };
 
 // Batches of this charged size have left the gateway, or were discarded.
@@ -186,6 +211,6 @@ struct UploadCredit {
 };
 
 using GatewayMessage =
-    std::variant<NicEvents, NicRestarted, TimeReply, EvidenceIncrements, UploadCredit>;
+    std::variant<NicEvents, NicRestarted, TimeReply, StateQuery, Ping, UploadCredit>;
 
 }  // namespace spray::attach

@@ -12,6 +12,7 @@
 
 #include "analysis/metrics/counter_fields.hpp"
 #include "base/hash.hpp"
+#include "host/attach/thread_monitor.hpp"
 #include "host/attach/write_tracker.hpp"
 #include "host/backend/conversion.hpp"
 #include "host/backend/library_thread.hpp"
@@ -21,6 +22,7 @@ namespace spray::attach {
 namespace {
 
 using CommandKind = nic::ClientCommand::Kind;
+using CallScope = ThreadMonitor::CallScope;
 using Lock = std::unique_lock<std::mutex>;
 
 // Every event carries the simulated time. get_time asks the gateway if the last one is older.
@@ -45,6 +47,7 @@ std::uint64_t compute_address_checksum(const ClientAddress& address) {
 class SimulatedBackend final : public backend::Backend {
  public:
   explicit SimulatedBackend(const backend::Options& options) : cluster_name_(options.cluster) {
+    const CallScope call(*monitor_);
     const cluster::Address address =
         cluster::parse_address(options.cluster, "option cluster (SPRAY_CLUSTER)");
     const cluster::Credentials credentials =
@@ -53,6 +56,7 @@ class SimulatedBackend final : public backend::Backend {
     std::packaged_task start_network([&] { network_.emplace(credentials); });
     backend::start_library_thread("spray-cluster", std::ref(start_network)).join();
     start_network.get_future().get();
+    network_->post_task([this] { monitor_->exclude_thread(); });
 
     Lock lock(mutex_);
     cluster::ChannelHandlers handlers{
@@ -73,8 +77,7 @@ class SimulatedBackend final : public backend::Backend {
       open_confirmation_channel(lock, address);
       check_failure();
     } catch (...) {
-      lock.unlock();
-      network_->stop_thread();
+      stop_network(lock);
       throw;
     }
   }
@@ -88,8 +91,7 @@ class SimulatedBackend final : public backend::Backend {
       send_request(lock, {.kind = CommandKind::kClose});
     } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the gateway sees a crash.
     }
-    lock.unlock();
-    network_->stop_thread();
+    stop_network(lock);
   }
 
   spray_address get_address() override {
@@ -101,6 +103,7 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   bool register_region(spray_key key, std::span<std::byte> memory) override {
+    const CallScope call(*monitor_);
     Lock lock(mutex_);
     check_failure();
     if (regions_.size() == kMaxRegionCount) {
@@ -120,6 +123,7 @@ class SimulatedBackend final : public backend::Backend {
 
   // The placements that the NIC made before it revoked the region arrive before its reply.
   bool revoke_region(spray_key key) override {
+    const CallScope call(*monitor_);
     Lock lock(mutex_);
     const auto entry = regions_.find(key);
     if (entry == regions_.end() || std::exchange(entry->second.is_revoking, true)) {
@@ -131,6 +135,7 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   spray_peer connect_peer(const spray_address& address) override {
+    const CallScope call(*monitor_);
     AddressFields fields{};
     std::memcpy(static_cast<void*>(&fields), &address.bytes[1], sizeof(fields));
     const ClientAddress& peer = fields.address;
@@ -151,6 +156,7 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   void reset_peer(spray_peer peer) override {
+    const CallScope call(*monitor_);
     const Lock lock(mutex_);
     check_failure();
     check_peer(peer);
@@ -158,6 +164,10 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   void post_writes(std::span<const spray_write> writes) override {
+    CallScope call(*monitor_);
+    if (!writes.empty()) {
+      call.record_work();
+    }
     const Lock lock(mutex_);
     check_failure();
     for (const spray_write& write : writes) {
@@ -178,17 +188,27 @@ class SimulatedBackend final : public backend::Backend {
 
   std::size_t poll_completions(std::span<spray_completion> completions,
                                cluster::Clock::time_point deadline) override {
+    CallScope call(*monitor_);
     Lock lock(mutex_);
-    if (deadline != cluster::Clock::time_point::min()) {
+    if (completions_.empty() && deadline != cluster::Clock::time_point::min()) {
+      call.record_blocking();
+      ++blocked_call_count_;
       state_change_.wait_until(lock, deadline,
                                [this] { return !completions_.empty() || failure_; });
+      --blocked_call_count_;
     }
     if (completions_.empty()) {
       check_failure();
-      // A caller that polls in a loop would keep the mutex and a processor from the network thread.
       lock.unlock();
-      std::this_thread::yield();
+      // A caller that polls in a loop would keep the mutex and a processor from the network thread.
+      if (call.record_idle_call()) {
+        std::this_thread::yield();
+      }
       return 0;
+    }
+    call.record_work();
+    if (!reported_state_) {
+      request_state();  // A state from before this call is obsolete.
     }
     const std::size_t count = std::min(completions.size(), completions_.size());
     std::copy_n(completions_.begin(), count, completions.begin());
@@ -199,11 +219,15 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   spray_counters get_counters() override {
+    CallScope call(*monitor_);
+    call.record_idle_call();
     const Lock lock(mutex_);
     return backend::convert_counters(counters_);
   }
 
   std::vector<transport::PlaneEvidence> get_plane_evidence() override {
+    CallScope call(*monitor_);
+    call.record_idle_call();
     const Lock lock(mutex_);
     std::vector<transport::PlaneEvidence> planes = plane_evidence_;
     planes.resize(std::bit_width(address_->plane_mask));
@@ -211,9 +235,10 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   std::chrono::nanoseconds get_time() override {
+    CallScope call(*monitor_);
+    call.record_idle_call();
     Lock lock(mutex_);
-    // The first request also tells the gateway that this client reads the clock.
-    if (time_request_count_ == 0 || cluster::Clock::now() >= time_expiry_) {
+    if (cluster::Clock::now() >= time_expiry_) {
       const std::uint64_t request_count = ++time_request_count_;
       send_message(TimeRequest{});
       state_change_.wait(lock, [&] { return time_reply_count_ >= request_count || failure_; });
@@ -227,6 +252,39 @@ class SimulatedBackend final : public backend::Backend {
     std::span<std::byte> memory;
     bool is_revoking;
   };
+
+  void stop_network(Lock& lock) {
+    is_closing_ = true;
+    monitor_->cancel_request(this);
+    lock.unlock();
+    network_->stop_thread();
+  }
+
+  // The gateway holds the simulated clock until the report. This is called again after an upload
+  // and when a blocked call takes its completion, so no report can precede those.
+  void request_state(bool reports_running = false) {
+    reported_state_.reset();
+    const std::uint64_t request_number = ++state_request_number_;
+    if (is_closing_ || writes_.has_upload() ||
+        (blocked_call_count_ != 0 && !completions_.empty())) {
+      return;
+    }
+    monitor_->request_state(this, reports_running, [this, request_number](ProgramState state) {
+      network_->post_task([this, request_number, state] {
+        const Lock lock(mutex_);
+        if (request_number == state_request_number_ && !writes_.has_upload()) {
+          report_state(state);
+        }
+      });
+    });
+  }
+
+  void report_state(ProgramState state) {
+    send_message(StateReport{event_count_, state});
+    if (state != ProgramState::kRunning) {
+      reported_state_ = state;
+    }
+  }
 
   // Returns when the gateway has the channel or it has failed. The endpoint works without it.
   void open_confirmation_channel(Lock& lock, const cluster::Address& address) {
@@ -284,6 +342,7 @@ class SimulatedBackend final : public backend::Backend {
   void send_request(Lock& lock, const nic::ClientCommand& command) {
     const std::uint64_t request_number = ++last_request_number_;
     send_message(RegionRequest{request_number, command});
+    request_state();
     wait_for_request(lock, request_number);
   }
 
@@ -314,6 +373,7 @@ class SimulatedBackend final : public backend::Backend {
       WriteBatch batch = writes_.take_batch();
       batch.restart_count = restart_count_;
       uncredited_size_ += get_charged_size(batch);
+      request_state();
       lock.unlock();
       is_batch_queued_ = true;
       send_message(std::move(batch));
@@ -358,14 +418,26 @@ class SimulatedBackend final : public backend::Backend {
     }
     Lock lock(mutex_);
     const std::uint64_t earlier_request_number = answered_request_number_;
+    const std::uint64_t earlier_event_count = event_count_;
     for (const GatewayMessage& message : messages) {
       std::visit([this](const auto& body) { handle_body(body); }, message);
     }
     send_confirmations();
+    const bool is_queried = std::exchange(is_queried_, false);
+    if (std::exchange(has_woken_program_, false) || is_queried) {
+      request_state(is_queried);
+    } else if (event_count_ != earlier_event_count && reported_state_) {
+      report_state(*reported_state_);  // The program does not notice a placement.
+    }
     if (!completions_.empty() || answered_request_number_ != earlier_request_number) {
       lock.unlock();
       state_change_.notify_all();
     }
+  }
+
+  void record_event(bool wakes_program) {
+    ++event_count_;
+    has_woken_program_ |= wakes_program;
   }
 
   void update_time(Picoseconds time) {
@@ -373,12 +445,14 @@ class SimulatedBackend final : public backend::Backend {
     time_expiry_ = cluster::Clock::now() + kMaxTimeAge;
   }
 
-  void handle_body(const EvidenceIncrements& increments) {
-    plane_evidence_.resize(std::max(plane_evidence_.size(), increments.planes.size()));
-    for (std::size_t plane = 0; plane < increments.planes.size(); ++plane) {
-      plane_evidence_[plane].merge(increments.planes[plane]);
-    }
+  // Idle time can pass after the report.
+  void handle_body(const StateQuery& /*message*/) {
+    record_event(/*wakes_program=*/false);
+    is_queried_ = true;
+    time_expiry_ = {};
   }
+
+  void handle_body(const Ping& /*message*/) { send_message(PingReply{}); }
 
   void handle_body(const UploadCredit& credit) {
     SPRAY_CHECK(credit.size <= uncredited_size_);
@@ -389,11 +463,15 @@ class SimulatedBackend final : public backend::Backend {
   void handle_body(const TimeReply& reply) {
     update_time(reply.time);
     ++time_reply_count_;
+    if (reply.needs_state_report != 0) {
+      record_event(/*wakes_program=*/true);
+    }
     state_change_.notify_all();
   }
 
   void handle_body(const NicRestarted& /*message*/) {
     ++restart_count_;
+    record_event(/*wakes_program=*/true);
     writes_.fail_writes();
     state_change_.notify_all();
   }
@@ -404,6 +482,9 @@ class SimulatedBackend final : public backend::Backend {
       return;
     }
     update_time(events.time);
+    if (needs_state_report(output)) {
+      record_event(output.wakes_program());
+    }
     apply_placements(output);
     for (const nic::ClientDelivery& delivery : output.deliveries) {
       writes_.add_peer(delivery.source, delivery.source_nic);
@@ -421,6 +502,10 @@ class SimulatedBackend final : public backend::Backend {
     }
     for (const metrics::CounterField& field : metrics::kCounterFields) {
       counters_.*field.member += output.counter_increments.*field.member;
+    }
+    plane_evidence_.resize(std::max(plane_evidence_.size(), output.evidence_increments.size()));
+    for (std::size_t plane = 0; plane < output.evidence_increments.size(); ++plane) {
+      plane_evidence_[plane].merge(output.evidence_increments[plane]);
     }
     answered_request_number_ = std::max(answered_request_number_, output.request_number);
     schedule_upload();
@@ -440,6 +525,7 @@ class SimulatedBackend final : public backend::Backend {
   }
 
   std::string cluster_name_;
+  std::shared_ptr<ThreadMonitor> monitor_ = ThreadMonitor::acquire_instance();
   std::optional<cluster::Network> network_;  // Its thread stops before any member is destroyed.
   cluster::ChannelPointer channel_;
   std::optional<ClientAddress> address_;           // Constant once the constructor has returned.
@@ -465,7 +551,13 @@ class SimulatedBackend final : public backend::Backend {
   std::uint64_t unconfirmed_count_ = 0;  // Of the applied NicEvents.
   std::uint64_t confirmed_count_ = 0;    // Likewise.
   std::uint64_t uncredited_size_ = 0;    // Of the sent batches.
+  std::uint64_t event_count_ = 0;        // For StateReport.
+  std::uint64_t state_request_number_ = 0;
+  std::optional<ProgramState> reported_state_;  // None while a report is due.
+  std::size_t blocked_call_count_ = 0;          // In poll_completions.
   std::uint32_t restart_count_ = 0;
+  bool has_woken_program_ = false;    // By a message of the current read.
+  bool is_queried_ = false;           // Likewise.
   bool is_upload_scheduled_ = false;  // Until the socket has taken the batch.
   bool is_closing_ = false;
   bool has_unconfirmed_delivery_ = false;

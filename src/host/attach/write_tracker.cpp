@@ -138,7 +138,6 @@ WriteBatch WriteTracker::take_batch() {
       uploaded_size_ = 0;
     }
   }
-  batch.has_successor = has_upload();
   return batch;
 }
 

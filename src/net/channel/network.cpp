@@ -109,7 +109,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
   void accept_connection() {
     acceptor_.async_accept([self = shared_from_this()](std::error_code error, tcp::socket socket) {
       if (error) {  // Typically out of descriptors, until handshakes time out.
-        self->network_.schedule_task(Milliseconds{100}, [self] { self->accept_connection(); });
+        self->network_.schedule_task(Clock::duration{100}, [self] { self->accept_connection(); });
         return;
       }
       self->accept_connection();  // First, so that an exception does not end the listening.
@@ -237,7 +237,7 @@ void Network::post_task(std::function<void()> task) {
   asio::post(state_->context, std::move(task));
 }
 
-void Network::schedule_task(Milliseconds delay, std::function<void()> task) {
+void Network::schedule_task(Clock::duration delay, std::function<void()> task) {
   const auto timer = std::make_shared<asio::steady_timer>(state_->context, delay);
   timer->async_wait([timer, task = std::move(task)](std::error_code) { task(); });
 }

@@ -45,7 +45,7 @@ class Network {
 
   // Run `task` on the network thread, in the order of the calls if there is no delay.
   void post_task(std::function<void()> task);
-  void schedule_task(Milliseconds delay, std::function<void()> task);
+  void schedule_task(Clock::duration delay, std::function<void()> task);
 
   // User and system time of the network thread, which must not be stopped.
   [[nodiscard]] double get_cpu_seconds() const;

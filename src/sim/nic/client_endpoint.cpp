@@ -10,9 +10,15 @@
 namespace spray::nic {
 namespace {
 
+constexpr auto kFlushedStatus = static_cast<std::uint32_t>(transport::WriteStatus::kFlushed);
+
 // Like kClientPacketBit, for the data of a split write.
 constexpr std::uint32_t kFirstPartBit = kClientPacketBit >> 1;
 constexpr std::uint32_t kLaterPartBit = kClientPacketBit >> 2;
+
+// A post on a crashed host fails after this time, so a client that retries it lets the clock reach
+// the restart.
+constexpr std::chrono::milliseconds kCrashedPostDelay{1};
 
 std::uint32_t get_part_bit(const ClientCommand& command) {
   if ((command.flags & ClientCommand::kIsFirstPart) != 0) {
@@ -79,6 +85,7 @@ void ClientEndpoint::detach_client() {
   uploaded_source_ = {};
   writes_.clear();
   free_slots_.clear();
+  crashed_slots_.clear();
   has_posted_ = false;
   reported_counters_ = endpoint_.get_counters();
   evidence_.take_planes();
@@ -125,13 +132,16 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
   writes_[slot] = {std::exchange(uploaded_source_, {}), command.peer, command.peer_nic,
                    command.generation, get_part_bit(command)};
 
-  const auto failure = failed_generations_.find(command.peer);
-  if (failure != failed_generations_.end() && command.generation <= failure->second) {
-    complete_write(slot, static_cast<std::uint32_t>(transport::WriteStatus::kFlushed));
+  if (is_host_crashed) {
+    if (crashed_slots_.empty()) {
+      crashed_post_deadline_ = now + kCrashedPostDelay;
+    }
+    crashed_slots_.push_back(slot);
     return;
   }
-  if (is_host_crashed) {
-    complete_write(slot, kHostCrashedStatus);
+  fail_crashed_posts();
+  if (is_flushed(writes_[slot])) {
+    complete_write(slot, kFlushedStatus);
     return;
   }
   const std::uint32_t incarnation = endpoint_.post_write(
@@ -158,6 +168,17 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
                                     command.peer, command.peer_nic, incarnation});
   }
   drain_completions();
+}
+
+bool ClientEndpoint::is_flushed(const Write& write) const {
+  const auto failure = failed_generations_.find(write.peer);
+  return failure != failed_generations_.end() && write.generation <= failure->second;
+}
+
+void ClientEndpoint::fail_crashed_posts() {
+  for (const std::size_t slot : std::exchange(crashed_slots_, {})) {
+    complete_write(slot, is_flushed(writes_[slot]) ? kFlushedStatus : kHostCrashedStatus);
+  }
 }
 
 void ClientEndpoint::complete_write(std::size_t slot, std::uint32_t status) {
@@ -187,7 +208,10 @@ void ClientEndpoint::drain_completions() {
   }
 }
 
-std::optional<ClientOutput> ClientEndpoint::take_output() {
+std::optional<ClientOutput> ClientEndpoint::take_output(Picoseconds now) {
+  if (now >= crashed_post_deadline_) {
+    fail_crashed_posts();
+  }
   const transport::Counters& counters = endpoint_.get_counters();
   bool has_new_counts = false;
   for (const metrics::CounterField& field : metrics::kCounterFields) {
@@ -266,6 +290,7 @@ void ClientEndpoint::handle_port_backlog(std::uint32_t plane, Picoseconds idle_t
 
 void ClientEndpoint::handle_host_crash() {
   endpoint_.reset();
+  fail_crashed_posts();
   // These completions are all alike, so their order does not matter.
   for (std::size_t slot = 0; slot < writes_.size(); ++slot) {
     if (writes_[slot].peer != 0) {

@@ -34,8 +34,8 @@ class ClientEndpoint {
   // Keys on the wire depend on `epoch`, so that a packet from before a rollback places nothing.
   void handle_input(const ClientInput& input, std::uint64_t epoch, bool is_host_crashed,
                     Picoseconds now);
-  // Returns nothing if there has been no event since the last call.
-  [[nodiscard]] std::optional<ClientOutput> take_output();
+  // Call it after each round. Returns nothing if there has been no event since the last call.
+  [[nodiscard]] std::optional<ClientOutput> take_output(Picoseconds now);
   [[nodiscard]] std::size_t get_open_write_count() const {
     return writes_.size() - free_slots_.size();
   }
@@ -106,6 +106,8 @@ class ClientEndpoint {
   void detach_client();
   void apply_command(const ClientCommand& command, bool is_host_crashed, Picoseconds now);
   void post_write(const ClientCommand& command, bool is_host_crashed, Picoseconds now);
+  [[nodiscard]] bool is_flushed(const Write& write) const;
+  void fail_crashed_posts();
   void complete_write(std::size_t slot, std::uint32_t status);
   [[nodiscard]] const Write& get_write(std::uint64_t source_address) const;
   void drain_completions();
@@ -133,6 +135,8 @@ class ClientEndpoint {
   std::vector<std::byte> uploaded_source_;  // Of the next write.
   std::vector<Write> writes_;               // By slot.
   std::vector<std::size_t> free_slots_;
+  std::vector<std::size_t> crashed_slots_;  // Posted on the crashed host, in order.
+  Picoseconds crashed_post_deadline_{0};
   bool has_posted_ = false;
   transport::Counters reported_counters_;
   ClientOutput output_;

@@ -126,17 +126,15 @@ struct ClientOutput {
   std::vector<ClientSplitWrite> split_writes;                 // For the gateway.
   std::vector<ClientCompletedWrite> completed_writes;  // For the gateway, one for each completion.
 
-  template <typename Archive>
-  void visit_state(Archive& archive) {
-    visit_events(archive);
-    archive(evidence_increments, split_writes, completed_writes);
+  // Whether a call of the client program can return because of these events.
+  [[nodiscard]] bool wakes_program() const {
+    return !deliveries.empty() || !completions.empty() || request_number != 0;
   }
 
-  // The part that has the same layout in every version of the attach protocol.
   template <typename Archive>
-  void visit_events(Archive& archive) {
+  void visit_state(Archive& archive) {
     archive(client, nic, request_number, first_incarnation, counter_increments, placements,
-            deliveries, completions, payload);
+            deliveries, completions, payload, evidence_increments, split_writes, completed_writes);
   }
 };
 
