@@ -41,13 +41,28 @@ void require_condition(bool condition, const std::string& message) {
   }
 }
 
-// Sends `value` on one of the launcher's sockets, and returns what arrives on the other.
 template <typename Value>
-Value exchange_value(int send_socket, Value value, int receive_socket) {
-  require_condition(send(send_socket, &value, sizeof(value), MSG_NOSIGNAL) == sizeof(value) &&
-                        recv(receive_socket, &value, sizeof(value), MSG_WAITALL) == sizeof(value),
-                    "cannot reach a neighbouring rank");
+void send_value(int socket, const Value& value) {
+  require_condition(send(socket, &value, sizeof(value), MSG_NOSIGNAL) == sizeof(value),
+                    "cannot send to a neighbouring rank");
+}
+
+template <typename Value>
+Value receive_value(int socket) {
+  Value value{};
+  require_condition(recv(socket, &value, sizeof(value), MSG_WAITALL) == sizeof(value),
+                    "cannot receive from a neighbouring rank");
   return value;
+}
+
+// A token circles the launcher's sockets twice: to collect the ranks, and to release them.
+void wait_for_all_ranks(std::size_t rank, int previous_socket, int next_socket) {
+  for (int lap = 0; lap < 2; ++lap) {
+    send_value(next_socket, rank == 0 ? char{} : receive_value<char>(previous_socket));
+    if (rank == 0) {
+      receive_value<char>(previous_socket);
+    }
+  }
 }
 
 // Each rank's input is a multiple of this, so that the sum has a closed form.
@@ -65,8 +80,8 @@ class Rank {
         region_(endpoint_.register_memory(std::as_writable_bytes(std::span{received_}))) {}
 
   void run_job(int previous_socket, int next_socket) {
-    const Target target = exchange_value(
-        previous_socket, Target{endpoint_.get_address(), region_.get_key()}, next_socket);
+    send_value(previous_socket, Target{endpoint_.get_address(), region_.get_key()});
+    const auto target = receive_value<Target>(next_socket);
     next_peer_ = endpoint_.connect_peer(target.address);
     next_key_ = target.key;
 
@@ -75,6 +90,8 @@ class Rank {
       for (std::size_t index = 0; index < job_.element_count; ++index) {
         partial_sums_[index] = (rank_ + 1) * compute_base_value(iteration, index);
       }
+      // Otherwise the time would include the start-up of the slowest process.
+      wait_for_all_ranks(rank_, previous_socket, next_socket);
       const std::chrono::nanoseconds start_time = endpoint_.get_time();
       reduce_chunks();
       gather_chunks();
@@ -83,7 +100,7 @@ class Rank {
       check_sums(iteration);
     }
     // Keeps the endpoint open until the previous rank has all of its completions.
-    exchange_value(next_socket, char{}, previous_socket);
+    wait_for_all_ranks(rank_, previous_socket, next_socket);
     if (rank_ == 0) {
       const auto size = static_cast<double>(job_.element_count * sizeof(Element));
       std::printf("fastest iteration %.1f us, algorithm bandwidth %.3f GB/s\n",

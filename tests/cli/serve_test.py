@@ -1,5 +1,6 @@
 """Runs unmodified programs against `spray serve`."""
 
+import itertools
 import os
 import re
 import signal
@@ -165,6 +166,26 @@ class ServeTest(CliTestCase):
         row = re.search(r"4194304 +8 +\S+ +(\S+)", output)
         assert row is not None, output
         self.assertLess(float(row[1]) * 2**20, 2 * 100e9 / 8)
+
+    def test_all_reduce_measures_no_wall_time(self) -> None:
+        cluster = self.start_cluster("--workers=2", scenario=SMALL_FABRIC)
+        rank_count, element_count = 8, 200_000
+        client = self.start_client("ring_all_reduce", str(rank_count), str(element_count), "1")
+        # The simulator and the ranks lose their processors in turn.
+        for process in itertools.cycle((cluster, client)):
+            if client.poll() is not None:
+                break
+            os.killpg(process.pid, signal.SIGSTOP)
+            time.sleep(0.15)
+            os.killpg(process.pid, signal.SIGCONT)
+            time.sleep(0.02)
+
+        match = re.search(r"fastest iteration (\S+) us", self.finish_client(client))
+        assert match is not None
+        chunk_size = 8 * element_count / rank_count
+        wire_time_us = 2 * (rank_count - 1) * chunk_size / (2 * 100e3 / 8)
+        self.assertGreater(float(match[1]), wire_time_us)
+        self.assertLess(float(match[1]), 3 * wire_time_us)
 
     def test_requires_secret(self) -> None:
         self.assertIn(

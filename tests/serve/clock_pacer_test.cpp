@@ -27,6 +27,7 @@ class ClockPacerTest : public testing::Test {
       pacer_.add_client(nic);
       report_state(nic, ProgramState::kWaiting);
     }
+    run_for(ClockPacer::kStartUpTickCount * ClockPacer::kTickInterval);
   }
 
   void report_state(NicId nic, ProgramState state) {
@@ -95,8 +96,19 @@ class ClockPacerTest : public testing::Test {
 
 TEST_F(ClockPacerTest, CreditsWallTimeInWhichEveryClientWaits) {
   const Picoseconds idle_time = run_for(1s);
-  EXPECT_LE(idle_time, 1s);
+  EXPECT_LE(idle_time, 1s + ClockPacer::kMaxQueryInterval);
   EXPECT_GE(idle_time, 1s - ClockPacer::kMaxQueryInterval);
+}
+
+TEST_F(ClockPacerTest, CreditsNoTimeWhileRanksAttach) {
+  for (int index = 0; index < 5; ++index) {
+    pacer_.remove_client(1);
+    pacer_.add_client(1);
+    clients_[1] = {};
+    report_state(1, ProgramState::kWaiting);
+    EXPECT_EQ(run_for(800ms), 0s);
+  }
+  EXPECT_GT(run_for(1s), 700ms);
 }
 
 TEST_F(ClockPacerTest, HoldsWithoutLimitForClientThatRunsAndAnswersPings) {

@@ -50,6 +50,17 @@ void compute_for(cluster::Seconds cpu_time) {
   }
 }
 
+// Returns when sleep counts, which it does not while clients may still attach. The writes keep the
+// reads from being a wait for the clock.
+void wait_for_idle_time(Host& host) {
+  wait_until([&] {
+    const std::chrono::nanoseconds start_time = host.endpoint.get_time();
+    std::this_thread::sleep_for(20ms);
+    EXPECT_EQ(complete_own_write(host), SPRAY_WRITE_OK);
+    return host.endpoint.get_time() > start_time + 1ms;
+  });
+}
+
 // Steps run back to back, so the fabric is never idle.
 constexpr const char* kBusyScenario = R"(
 [job]
@@ -107,10 +118,13 @@ TEST(ClockTest, AdvancesForClientThatReadsItInLoop) {
 }
 
 TEST(ClockTest, CountsNoComputationWhileClientTimesWritesOfAnother) {
-  for (const char* scenario_text : {"", kBusyScenario}) {
+  for (const std::string scenario_text : {"", kBusyScenario}) {
     const ServeProcess cluster(scenario_text);
     const Endpoint timing_endpoint(cluster.make_options("1"));
     Host host(0, cluster.make_options("0"));
+    if (scenario_text != kBusyScenario) {
+      wait_for_idle_time(host);
+    }
     const std::chrono::nanoseconds start_time = timing_endpoint.get_time();
     for (const auto cpu_time : {0ms, 2ms, 20ms, 150ms}) {
       compute_for(cpu_time);
@@ -164,6 +178,7 @@ TEST(ClockTest, CountsNoStopOfSimulator) {
   Host host(0, cluster.make_options("0"));
   spray_write write = make_write(host.connect_to(host), host.region.get_key(), 0, {});
   write.flags = 0;
+  wait_for_idle_time(host);
   for (const bool stops_gateway : {false, true}) {
     const std::chrono::nanoseconds start_time = host.endpoint.get_time();
     kill(stops_gateway ? cluster.get_process_id() : cluster.get_worker_id(1), SIGSTOP);

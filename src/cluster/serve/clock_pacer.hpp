@@ -25,6 +25,9 @@ class ClockPacer {
   // Counted in ticks, so that a delay of the gateway is not a client's silence.
   static constexpr cluster::Milliseconds kTickInterval{100};
   static constexpr std::uint32_t kMaxSilentTickCount = 10;
+  // A rank cannot report that it runs before it has attached, so the others may be waiting for it
+  // until no client has attached for this many ticks.
+  static constexpr std::uint32_t kStartUpTickCount = 10;
   // With this many clock reads and no write of any client, a client waits for the clock.
   static constexpr std::uint32_t kMinClockWaitReadCount = 4;
   // Clients that wake by themselves at different times need never all wait at once. One that has
@@ -118,6 +121,7 @@ class ClockPacer {
   std::uint64_t rest_count_ = 0;  // Rises whenever `running_count_` is 0.
   std::uint64_t activity_count_ = 0;
   TimePoint tick_time_;
+  std::uint32_t start_up_tick_count_ = 0;  // That remain.
 
   std::uint64_t round_count_ = 0;           // Of this epoch.
   std::uint64_t required_round_count_ = 0;  // Up to the latest round that stopped the clock.
