@@ -62,7 +62,7 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
        {"--listen", &listen_address, "HOST:PORT", "Accept workers at this address"},
        {"--expect-workers", &expected_worker_count, "N",
         "With --listen: start once N workers have joined", false, 1, kMaxWorkerCount},
-       {"--resume", &resumes, "", "Continue the interrupted run in the output directory"},
+       {"--resume", &resumes, "", "Continue the run in the output directory, or start it"},
        declare_token_file_option(token_file),
        {"--routing", &routing, "MODE",
         "Paths between workers: auto (default), direct, grid, cube or dragonfly"},

@@ -7,7 +7,7 @@
 #include "base/error.hpp"
 #include "base/machine.hpp"
 #include "report/derived_metrics.hpp"
-#include "store/output_directory.hpp"
+#include "store/run_store.hpp"
 
 namespace spray::cli {
 
@@ -22,18 +22,14 @@ void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t
   }
 }
 
-bool has_finished_run(const std::filesystem::path& output_directory) {
-  try {
-    return report::read_finished_failure_count(output_directory).has_value();
-  } catch (const std::exception&) {
-    return false;  // The resume reports it.
-  }
-}
-
 report::OutputWriter run_locally(const engine::Model& model, const LocalRunOptions& options) {
-  const report::OutputDirectory directory(options.output_directory, options.is_sweep_run);
-  directory.start_run(model.scenario, options.overwrites);
-  report::OutputWriter writer(model.scenario, directory.get_path());
+  store::RunStore run(model.scenario, options.output_directory,
+                      {.mode = options.open_mode, .is_sweep_run = options.is_sweep_run});
+  if (run.get_earlier_failure_count()) {
+    throw RunError("another command has finished the run meanwhile; continue with --resume");
+  }
+  run.prepare_files();
+  report::OutputWriter writer(model.scenario, run.get_directory());
   const auto write_summary = [&](report::RunStatus status) {
     const std::chrono::duration<double> elapsed =
         std::chrono::steady_clock::now() - options.start_time;

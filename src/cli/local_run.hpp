@@ -16,12 +16,9 @@ namespace spray::cli {
 // Throws InputError if `required_size` bytes are more than this machine has available.
 void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size);
 
-// Whether a resume of `output_directory` has nothing to simulate, and needs no memory for that.
-bool has_finished_run(const std::filesystem::path& output_directory);
-
 struct LocalRunOptions {
   AnchoredPath output_directory;
-  bool overwrites;
+  store::OpenMode open_mode;  // A resume recomputes the run, which must be unfinished.
   std::uint32_t thread_count;
   std::chrono::steady_clock::time_point start_time;  // run.wall_seconds counts from here.
   const std::atomic<bool>* interrupt_flag;

@@ -7,7 +7,10 @@
 #include "cli/scenario_options.hpp"
 #include "net/channel/authentication.hpp"
 #include "sim/engine/estimate.hpp"
-#include "store/output_directory.hpp"
+#include "store/names.hpp"
+#include "store/run_store.hpp"
+#include "store/saved_scenario.hpp"
+#include "store/stored_run.hpp"
 
 namespace spray::cli {
 namespace {
@@ -28,13 +31,11 @@ auto make_progress_handler(const engine::Model& model, ProgressBar& bar) {
   };
 }
 
-bool has_resumable_run(const Scenario& scenario, const AnchoredPath& directory) {
-  if (!cluster::contains_run(directory)) {
-    return false;
-  }
+// A backup of a run in progress has only some files.
+bool is_resumable(const Scenario& scenario, const AnchoredPath& directory) {
   try {
-    cluster::identify_run(scenario, directory);
-    return true;
+    return has_entry(directory) &&
+           store::RunStore(scenario, directory, {OpenMode::kResume}).is_resumed();
   } catch (const InputError&) {
     return false;
   }
@@ -52,12 +53,14 @@ class RunCommand : public Command {
 
   ExitStatus execute() override {
     start_time_ = std::chrono::steady_clock::now();
-    const engine::Model model(scenario_options_.load_scenario());
+    const std::string scenario_text = scenario_options_.read_scenario_text();
+    const engine::Model model(scenario_options_.load_scenario(scenario_text));
     if (cluster_options_.uses_workers()) {
       coordinator_options_ =
           cluster_options_.make_coordinator_options(scenario_options_.thread_count, overwrites_);
     }
-    const bool is_finished = cluster_options_.resumes && has_finished_run(output_directory_);
+    const bool is_finished =
+        cluster_options_.resumes && store::has_finished_summary(output_directory_);
     if (!is_finished && (!coordinator_options_ || coordinator_options_->is_self_contained())) {
       check_memory_size(
           scenario_options_.path,
@@ -68,9 +71,8 @@ class RunCommand : public Command {
     OpenMode mode = coordinator_options_ ? coordinator_options_->open_mode
                     : overwrites_        ? OpenMode::kOverwrite
                                          : OpenMode::kCreate;
-    if (mode == OpenMode::kResume) {
-      cluster::require_run(output_directory_);
-    }
+    store::check_inputs(output_directory_, store::list_result_names(model.scenario),
+                        scenario_options_.list_input_paths(scenario_text));
     if (runs_control_) {
       control_ = run_control(model.scenario, mode);
       mode = mode == OpenMode::kResume ? mode : OpenMode::kOverwrite;
@@ -78,51 +80,51 @@ class RunCommand : public Command {
     }
     cluster::CoordinatorResult result;
     try {
-      result = run_model(model, mode, /*is_control=*/false,
-                         [this] { return lock_directory().get_path(); });
+      result = run_model(model, mode, /*is_control=*/false, [this] { return lock_directory(); });
     } catch (const InputError& error) {
       if (!runs_control_ || mode == OpenMode::kResume) {
         throw;
       }
       throw RunError(error.what());  // The control run has changed the directory already.
     }
-    lock_directory().remove_control_run();
+    remove_control_run();
     fmt::print("{}", result.result_table);
     return result.failed_write_count == 0 ? ExitStatus::kSuccess : ExitStatus::kWriteFailed;
   }
 
  private:
   // One lock covers the control run and the run itself.
-  const report::OutputDirectory& lock_directory() {
-    return directory_ ? *directory_ : directory_.emplace(output_directory_);
+  const AnchoredPath& lock_directory() {
+    return directory_ ? *directory_
+                      : directory_.emplace(store::lock_output_directory(output_directory_));
   }
+
+  void remove_control_run() { remove_tree(lock_directory() / store::kControlDirectoryName); }
 
   // The control runs first, so that a finished summary.json always has its results. Returns nothing
   // if the run has finished already.
   std::optional<report::ControlResults> run_control(const Scenario& scenario, OpenMode mode) {
     // The control of other faults, or of another build, is never resumed.
     const std::string control_name = fmt::format(
-        "{:016x}", report::compute_scenario_checksum(scenario) ^ cluster::get_build_id());
+        "{:016x}", store::compute_scenario_checksum(scenario) ^ cluster::get_build_id());
     const auto get_control_path = [&] {
-      return lock_directory().get_path() / report::kControlDirectoryName / control_name;
+      return lock_directory() / store::kControlDirectoryName / control_name;
     };
-    if (mode == OpenMode::kResume) {
-      cluster::identify_run(scenario, lock_directory().get_path());
-      if (report::read_finished_failure_count(lock_directory().get_path())) {
-        return std::nullopt;
-      }
+    if (mode == OpenMode::kResume &&
+        store::RunStore(scenario, lock_directory(), {mode}).get_earlier_failure_count()) {
+      return std::nullopt;
     }
     Scenario control_scenario = report::make_control_scenario(scenario);
     const bool resumes =
-        mode == OpenMode::kResume && has_resumable_run(control_scenario, get_control_path());
+        mode == OpenMode::kResume && is_resumable(control_scenario, get_control_path());
     bool has_overwritten_run = false;
     const auto prepare_output = [&] {
       if (mode != OpenMode::kResume) {
-        lock_directory().start_run(scenario, mode == OpenMode::kOverwrite);
+        store::RunStore(scenario, lock_directory(), {mode}).prepare_files();
         has_overwritten_run = mode == OpenMode::kOverwrite;
-        lock_directory().remove_control_run();
+        remove_control_run();
       } else if (!resumes) {
-        remove_tree(get_control_path());  // A backup of a run in progress has only some files.
+        remove_tree(get_control_path());
       }
       return get_control_path();
     };
@@ -150,9 +152,8 @@ class RunCommand : public Command {
     const report::ControlResults* const control = control_ ? &*control_ : nullptr;
     if (!coordinator_options_) {
       const report::OutputWriter writer = run_locally(
-          model,
-          {prepare_output(), mode == OpenMode::kOverwrite, scenario_options_.get_thread_count(),
-           start_time_, &install_interrupt_handler(), make_progress_handler(model, bar), control});
+          model, {prepare_output(), mode, scenario_options_.get_thread_count(), start_time_,
+                  &install_interrupt_handler(), make_progress_handler(model, bar), control});
       return {writer.get_failed_write_count(), writer.format_result_table(), {}};
     }
     cluster::CoordinatorOptions options = *coordinator_options_;
@@ -178,7 +179,7 @@ class RunCommand : public Command {
 
   std::chrono::steady_clock::time_point start_time_;
   std::optional<cluster::CoordinatorOptions> coordinator_options_;  // Set if the run has workers.
-  std::optional<report::OutputDirectory> directory_;
+  std::optional<AnchoredPath> directory_;
   std::optional<report::ControlResults> control_;
 };
 

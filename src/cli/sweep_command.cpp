@@ -19,6 +19,8 @@
 #include "scenario/parser.hpp"
 #include "scenario/warnings.hpp"
 #include "sim/engine/estimate.hpp"
+#include "store/names.hpp"
+#include "store/run_store.hpp"
 
 namespace spray::cli {
 namespace {
@@ -65,8 +67,9 @@ class SweepCommand : public Command {
     if (uses_workers()) {
       stop_reason = execute_on_workers(std::move(options));
     } else {
-      sweep::SweepDirectory directory(sweep_, output_directory_, options.open_mode);
-      directory.start_sweep(/*uses_workers=*/false);
+      sweep::SweepDirectory directory(sweep_, output_directory_, options.open_mode,
+                                      /*uses_workers=*/false);
+      directory.start_sweep();
       execute_runs(directory.get_path());
       directory.write_tables();
       if (*interrupt_flag_) {
@@ -160,8 +163,9 @@ class SweepCommand : public Command {
       bool is_finished = is_local && cluster_options_.resumes;
       for (const std::uint64_t seed :
            plan.seeds.empty() ? std::vector{model.scenario.seed} : plan.seeds) {
-        sweep_.runs.push_back({sweep::format_run_name(sweep_.runs.size()), index, seed});
-        is_finished = is_finished && has_finished_run(output_directory_ / sweep_.runs.back().name);
+        sweep_.runs.push_back({store::format_run_name(sweep_.runs.size()), index, seed});
+        is_finished =
+            is_finished && store::has_finished_summary(output_directory_ / sweep_.runs.back().name);
       }
       if (is_local && !is_finished) {
         max_memory_size_ = std::max(
@@ -198,7 +202,7 @@ class SweepCommand : public Command {
     try {
       const engine::Model model(sweep_.load_scenario(run));
       run_locally(model, {.output_directory = directory,
-                          .overwrites = run.has_earlier_files,
+                          .open_mode = store::OpenMode::kResume,
                           .thread_count = thread_count,
                           .start_time = start_time,
                           .interrupt_flag = interrupt_flag_,

@@ -18,6 +18,3 @@ read_page_part(page_template ${CMAKE_CURRENT_SOURCE_DIR}/page/report.html)
 string(CONFIGURE "${page_template}" PAGE @ONLY)
 configure_file(page/page.cpp.in page.cpp @ONLY)
 target_sources(spray_report PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/page.cpp)
-
-# This loops over millions of rows in a large run.
-set_source_files_properties(row_file.cpp PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O2>)

@@ -3,8 +3,9 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/files.hpp"
 #include "report/summary_json.hpp"
-#include "store/output_directory.hpp"
+#include "store/names.hpp"
 
 namespace spray::report {
 namespace {
@@ -23,7 +24,7 @@ Scenario make_control_scenario(Scenario scenario) {
 }
 
 ControlResults read_control_results(const AnchoredPath& output_directory) {
-  const Json summary = Json::parse(read_regular_file(output_directory / kSummaryName));
+  const Json summary = Json::parse(read_regular_file(output_directory / store::kSummaryName));
   ControlResults results;
   for (const Json& step : summary.at("steps")) {
     results.slowest_times.push_back(parse_time_json(step.at("slowest_ns")));

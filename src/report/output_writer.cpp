@@ -14,14 +14,16 @@
 #include "base/machine.hpp"
 #include "report/html_report.hpp"
 #include "report/result_table.hpp"
-#include "report/row_file.hpp"
 #include "report/summary_json.hpp"
 #include "report/suspect_output.hpp"
-#include "store/output_directory.hpp"
+#include "store/names.hpp"
+#include "store/row_file.hpp"
+#include "store/saved_scenario.hpp"
 
 namespace spray::report {
 namespace {
 
+using store::RowFile;
 using GoodputTable = decltype(metrics::ResultChunk::goodput);
 
 std::string format_total_rows(const GoodputTable& goodput, Picoseconds bin_width) {
@@ -49,18 +51,28 @@ void isolate_step_goodput(metrics::ResultChunk& chunk, const GoodputTable& earli
 }  // namespace
 
 struct OutputWriter::Implementation {
-  Implementation(const Scenario& run_scenario, AnchoredPath directory)
+  Implementation(const Scenario& run_scenario, std::shared_ptr<store::Directory> run_directory)
       : scenario(&run_scenario),
-        output_directory(std::move(directory)),
+        directory(std::move(run_directory)),
         topology(run_scenario.fabric),
         plan(run_scenario, topology),
         row_share(metrics::compute_row_share(run_scenario, plan)),
-        throughput_file(output_directory / kThroughputName, "time_ns,nic,bytes\n") {
+        throughput_file(*directory, store::kThroughputName, "time_ns,nic,bytes\n") {
     if (scenario->output.write_share != 0.0) {
       row_files.push_back(
-          &writes_file.emplace(output_directory / kWritesName, metrics::kWritesHeader));
+          &writes_file.emplace(*directory, store::kWritesName, metrics::kWritesHeader));
     }
-    sync_directory(output_directory);
+    directory->save_record();
+    for (RowFile* file : row_files) {
+      file->write_header();
+    }
+  }
+
+  void record_rows() {
+    for (const RowFile* file : row_files) {
+      file->record_committed_rows();
+    }
+    directory->save_record();
   }
 
   // Moves the rows of writes.csv from `rows` to the file, and adds their number to `row_count`.
@@ -106,6 +118,15 @@ struct OutputWriter::Implementation {
     results.add_step(std::move(chunk), scenario->traffic.size());
     results.steps.back().critical_path = std::move(critical_path);
     check_last_step();
+    if (std::ranges::any_of(row_files, &RowFile::has_only_unrecorded_rows)) {
+      record_rows();
+    }
+  }
+
+  void sync_rows() const {
+    for (const RowFile* file : row_files) {
+      file->sync_committed_rows();
+    }
   }
 
   void check_last_step() const {
@@ -126,7 +147,7 @@ struct OutputWriter::Implementation {
   }
 
   const Scenario* scenario;
-  AnchoredPath output_directory;
+  std::shared_ptr<store::Directory> directory;
   Topology topology;
   workload::TrafficPlan plan;
   double row_share;
@@ -141,8 +162,12 @@ struct OutputWriter::Implementation {
   std::string result_table;
 };
 
+OutputWriter::OutputWriter(const Scenario& scenario, std::shared_ptr<store::Directory> directory)
+    : implementation_(std::make_unique<Implementation>(scenario, std::move(directory))) {}
+
 OutputWriter::OutputWriter(const Scenario& scenario, const AnchoredPath& output_directory)
-    : implementation_(std::make_unique<Implementation>(scenario, output_directory)) {}
+    : OutputWriter(scenario,
+                   std::make_shared<store::Directory>(output_directory, store::kRunRecordName)) {}
 
 OutputWriter::OutputWriter(OutputWriter&&) noexcept = default;
 OutputWriter& OutputWriter::operator=(OutputWriter&&) noexcept = default;
@@ -200,29 +225,29 @@ void OutputWriter::write_summary_files(RunStatus status, const RunCost& cost,
                                        const ControlResults* control, std::string_view open_rows) {
   const auto start_time = std::chrono::steady_clock::now();
   Implementation& state = *implementation_;
+  std::map<std::string, store::Fingerprint> committed_rows;
   for (const RowFile* file : state.row_files) {
-    file->sync_committed_rows();
+    file->finish_file(file == &state.throughput_file ? open_rows : "");
+    committed_rows[file->get_name()] = file->get_committed_fingerprint();
   }
-  state.throughput_file.write_provisional_rows(open_rows);
   const std::vector<Suspect> suspects =
       find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
-  replace_file(state.output_directory / kSuspectsName, format_suspects_csv(suspects));
+  std::vector<store::OutputFile> files;
+  files.push_back({store::kSuspectsName, format_suspects_csv(suspects)});
   RunSummary summary{*state.scenario, state.topology, state.plan, state.results,
                      status,          cost,           control,    suspects};
-  replace_file(state.output_directory / kReportName, format_html_report(summary));
+  files.push_back({store::kReportName, format_html_report(summary)});
 
-  const std::uint64_t scenario_checksum = compute_scenario_checksum(*state.scenario);
+  const std::uint64_t scenario_checksum = store::compute_scenario_checksum(*state.scenario);
   std::string summary_text = format_summary_json(summary);
   summary.cost.wall_seconds +=
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   summary.cost.peak_rss_size = std::max(cost.peak_rss_size, get_peak_rss_size());
-  std::map<std::string, std::uint64_t> row_file_sizes{
-      {kThroughputName, state.throughput_file.get_committed_size()}};
-  if (state.writes_file) {
-    row_file_sizes[kWritesName] = state.writes_file->get_committed_size();
-  }
-  append_run_json(summary_text, summary.cost, scenario_checksum, row_file_sizes);
-  replace_file(state.output_directory / kSummaryName, summary_text);
+  append_run_json(summary_text, summary.cost, scenario_checksum, committed_rows);
+  files.push_back({store::kSummaryName, std::move(summary_text)});
+  state.directory->stage_files(files);
+  state.directory->install_files(std::span(files).first(files.size() - 1));
+  state.directory->install_files(std::span(files).last(1));
   state.result_table = report::format_result_table(summary);
 }
 
@@ -239,8 +264,17 @@ std::uint64_t OutputWriter::get_failed_write_count() const {
 
 std::string OutputWriter::format_result_table() const { return implementation_->result_table; }
 
-void OutputWriter::visit_state(ArchiveWriter& archive) { implementation_->visit_state(archive); }
+void OutputWriter::record_rows() { implementation_->record_rows(); }
 
-void OutputWriter::visit_state(ArchiveReader& archive) { implementation_->visit_state(archive); }
+void OutputWriter::visit_state(ArchiveWriter& archive) {
+  implementation_->sync_rows();
+  implementation_->visit_state(archive);
+}
+
+void OutputWriter::visit_state(ArchiveReader& archive) {
+  implementation_->visit_state(archive);
+  implementation_->record_rows();
+  implementation_->sync_rows();
+}
 
 }  // namespace spray::report

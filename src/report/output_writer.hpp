@@ -12,6 +12,7 @@
 #include "report/control_results.hpp"
 #include "report/run_results.hpp"
 #include "scenario/scenario.hpp"
+#include "store/directory.hpp"
 
 namespace spray::report {
 
@@ -32,8 +33,10 @@ struct RunCost {
 // finished steps. A file that cannot be written throws std::system_error. Not thread-safe.
 class OutputWriter {
  public:
-  // Appends to the CSV files in `output_directory`; if they exist, visit_state(ArchiveReader&) must
+  // Appends to the CSV files in `directory`; if they exist, visit_state(ArchiveReader&) must
   // follow. `scenario` must outlive the writer; faults may be appended to it between calls.
+  OutputWriter(const Scenario& scenario, std::shared_ptr<store::Directory> directory);
+  // The same, with a record that has only the writer's files.
   OutputWriter(const Scenario& scenario, const AnchoredPath& output_directory);
   OutputWriter(OutputWriter&&) noexcept;
   OutputWriter& operator=(OutputWriter&&) noexcept;
@@ -57,6 +60,9 @@ class OutputWriter {
   [[nodiscard]] std::uint64_t get_failed_write_count() const;
   // The short table for a terminal. Requires write_summary.
   [[nodiscard]] std::string format_result_table() const;
+
+  // Saves the record with the rows of the finished steps.
+  void record_rows();
 
   // Makes the CSV files durable, then saves their lengths, their checksums and the totals.
   void visit_state(ArchiveWriter& archive);

@@ -231,12 +231,19 @@ std::string format_summary_json(const RunSummary& summary) {
 
 void append_run_json(std::string& summary_text, const RunCost& cost,
                      std::uint64_t scenario_checksum,
-                     const std::map<std::string, std::uint64_t>& row_file_sizes) {
+                     const std::map<std::string, store::Fingerprint>& row_files) {
+  Json sizes;
+  Json checksums;
+  for (const auto& [name, fingerprint] : row_files) {
+    sizes[name] = fingerprint.size;
+    checksums[name] = store::format_checksum(fingerprint.checksum);
+  }
   Json document = {{"run",
                     {{"version", SPRAY_VERSION},
                      {"scenario_checksum", fmt::format("{:016x}", scenario_checksum)},
                      {"injected_faults", cost.injected_fault_count},
-                     {"csv_bytes", row_file_sizes},
+                     {"csv_bytes", sizes},
+                     {"csv_checksums", checksums},
                      {"wall_seconds", cost.wall_seconds},
                      {"workers", cost.worker_count},
                      {"restarts", cost.restart_count},

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "report/run_summary.hpp"
+#include "store/record.hpp"
 
 namespace spray::report {
 
@@ -17,7 +18,7 @@ using Json = nlohmann::ordered_json;
 std::string format_summary_json(const RunSummary& summary);
 void append_run_json(std::string& summary_text, const RunCost& cost,
                      std::uint64_t scenario_checksum,
-                     const std::map<std::string, std::uint64_t>& row_file_sizes);
+                     const std::map<std::string, store::Fingerprint>& row_files);
 
 // Its parts, which the report shares. The totals are the keys whose size is bounded, without `run`.
 Json make_totals_json(const RunSummary& summary);

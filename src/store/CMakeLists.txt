@@ -1,3 +1,6 @@
-spray_add_library(store spray_workload spray::json)
+spray_add_library(store spray_scenario spray::json)
 target_link_libraries(spray_store PRIVATE spray::xxhash)
 spray_optimize_for_build_time(spray_store)
+
+# This hashes gigabytes of rows in a large run.
+set_source_files_properties(fingerprint.cpp PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O2>)

@@ -93,7 +93,6 @@ class ClusterOptionsTest(ClusterTestCase):
             (["--expect-workers=2"], "requires --listen"),
             (["--workers=2", "--routing=ring"], "ring"),
             (["--workers=2", "--worker-timeout=5"], "--worker-timeout"),
-            (["--resume"], "holds no run"),
         ):
             process = self.start_spray("run", "job.toml", "--output=out", *options, secret="")
             self.assertEqual(process.wait_for_exit(), 2, options)

@@ -2,9 +2,7 @@
 
 import json
 import shutil
-import struct
 import tomllib
-import unittest
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +11,7 @@ from cluster_testing import ClusterTestCase, SprayProcess
 FIXTURE_DIRECTORY = Path(__file__).resolve().parent / "fixtures"
 RELEASE_DIRECTORY = FIXTURE_DIRECTORY / "release-0.1.0"
 SECOND_RELEASE_DIRECTORY = FIXTURE_DIRECTORY / "release-0.2.0"
+THIRD_RELEASE_DIRECTORY = FIXTURE_DIRECTORY / "release-0.3.0"
 INJECTED_FAULT_COUNT = 3
 
 
@@ -86,14 +85,15 @@ class StoredResultsTest(FixtureTestCase):
         for end_index in (rows.index("\n") + 1, rows.rindex("all") + 1, len(rows) - 2):
             self.write_file("out/throughput.csv", rows[:end_index])
             expected_files = self.read_output_files()
-            self.assertIn("throughput.csv counts", self.run_spray(*arguments, expected_status=2))
+            self.assertIn("throughput.csv differs", self.run_spray(*arguments, expected_status=2))
             self.assert_output_files(expected_files)
 
     def test_resume_accepts_a_complete_throughput_file_in_another_format(self) -> None:
         rows = self.read_file("out/throughput.csv")
         arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
+        has_sizes = "csv_bytes" in self.read_summary("out")["run"]
         for text in (
-            rows.rstrip(),
+            rows if has_sizes else rows.rstrip(),
             rows.replace("\n", "\r\n"),
             rows.replace(",", ";"),
             rows.replace("all", '"all"'),
@@ -110,10 +110,12 @@ class StoredResultsTest(FixtureTestCase):
         self.run_spray("run", "job.toml", "--output=out", "--overwrite")
 
         self.assertEqual(
-            {path.name for path in self.read_output_files()},
-            {".spray-run", "report.html", "scenario.toml", "summary.json"}
+            {path.name for path in (self.directory / "out").iterdir()},
+            {".spray-run", "report.html", "scenario.toml", "summary.json", "replaced-1"}
             | {"suspects.csv", "throughput.csv", "writes.csv"},
         )
+        for path in (self.fixture_directory / "results").glob("[!.]*"):
+            self.assertEqual(self.read_file(f"out/replaced-1/{path.name}"), path.read_text())
 
 
 class StoredInterruptedRunTest(FixtureTestCase):
@@ -136,6 +138,7 @@ class StoredInterruptedRunTest(FixtureTestCase):
         self.assert_undisturbed_results(process, 0, str(stored_scenario))
         self.assertEqual(len(self.read_summary("out")["faults"]), 1 + INJECTED_FAULT_COUNT)
         self.assertEqual(list(self.directory.rglob("*.leaf")), [])
+        self.assertIn(",OK", self.read_file("out/replaced-1/writes.csv"))
         return process
 
     def test_the_original_scenario_resumes_with_the_injected_faults(self) -> None:
@@ -151,18 +154,21 @@ class StoredInterruptedRunTest(FixtureTestCase):
 
         self.resume_run("out/scenario.toml")
 
+    def resume_without_record(self) -> SprayProcess:
+        if "injected_faults" in self.read_summary("out")["run"]:
+            return self.resume_run("job.toml")
+        self.assert_refused("out/scenario.toml")
+        return self.resume_run("out/scenario.toml")
+
     def test_a_damaged_record_leaves_the_directorys_own_scenario(self) -> None:
         self.record_path.write_bytes(self.record_path.read_bytes()[:-1])
-        message = self.run_spray("run", "job.toml", "--output=out", "--resume", expected_status=2)
-        self.assertIn("out/scenario.toml", message)
 
-        self.assertIn("ignoring out/.cluster/record", self.resume_run("out/scenario.toml").log)
+        self.assertIn("ignoring out/.cluster/record", self.resume_without_record().log)
 
     def test_a_copy_without_the_hidden_files_resumes(self) -> None:
         shutil.rmtree(self.record_path.parent)
-        self.assert_refused("out/scenario.toml")
 
-        self.resume_run("out/scenario.toml")
+        self.resume_without_record()
 
     def test_overwrite_leaves_no_file_of_the_run(self) -> None:
         self.write_file("job.toml", "[fabric]\nhosts = 2\n[output]\nwrites = false\n")
@@ -183,18 +189,23 @@ class StoredInterruptedRunTest(FixtureTestCase):
         self.write_file("traffic-1.csv", self.read_file("traffic-1.csv").replace("4096", "4097"))
         self.assert_refused("another scenario")
 
-    def test_a_record_of_another_scenario_than_the_saved_one_is_refused(self) -> None:
+    def test_a_record_of_another_scenario_than_the_saved_one_is_not_used(self) -> None:
         text = self.read_file("out/scenario.toml")
-        self.write_file("out/scenario.toml", text.replace("steps = 40", "steps = 41"))
-
-        self.assert_refused("is not the scenario of its checkpoint")
+        self.write_file("out/scenario.toml", text.replace("steps = 40", "steps = 2"))
+        self.assert_refused("another scenario")
         shutil.copy(self.directory / "out/scenario.toml", self.directory / "job.toml")
-        self.assert_refused("is not the scenario of its checkpoint")
+
+        self.assert_undisturbed_results(
+            self.start_spray("run", "job.toml", "--output=out", "--resume"), 0
+        )
+
+        self.assertIn(",OK", self.read_file("out/replaced-1/writes.csv"))
 
     def test_an_edit_is_refused_after_a_run_with_injected_faults_has_finished(self) -> None:
         self.resume_run("job.toml")
         summary = self.read_summary("out")
-        del summary["run"]["scenario_checksum"]
+        for key in ("scenario_checksum", "csv_checksums"):
+            del summary["run"][key]
         self.write_file("out/summary.json", json.dumps(summary))
         shutil.copy(self.fixture_directory / "interrupted/.cluster/record", self.record_path)
         arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
@@ -203,12 +214,8 @@ class StoredInterruptedRunTest(FixtureTestCase):
         rows = self.read_file("out/traffic-1.csv")
         self.write_file("out/traffic-1.csv", rows.replace("4096", "4097"))
 
-        self.assertIn("has changed since", self.run_spray(*arguments, expected_status=2))
-
-    def test_a_later_format_version_is_refused(self) -> None:
-        self.record_path.write_bytes(struct.pack("<I", 1000) + self.record_path.read_bytes()[4:])
-
-        self.assert_refused("format version 1000")
+        message = self.run_spray(*arguments, expected_status=2)
+        self.assertIn("finished with another scenario", message)
 
 
 class ReleasedScenarioTest(StoredScenarioTest):
@@ -219,72 +226,35 @@ class ReleasedResultsTest(StoredResultsTest):
     fixture_directory = RELEASE_DIRECTORY
 
 
-class ReleasedThroughputTest(FixtureTestCase):
-    """The `all` rows of the truncated file still sum to `ok_bytes`."""
+class ReleasedLastRowTest(FixtureTestCase):
+    """0.1.0 and 0.2.0 stored no file sizes, so not every truncation contradicts their summary."""
 
-    fixture_directory = RELEASE_DIRECTORY
-
-    def check_truncations(self, name: str) -> None:
-        self.copy_fixture(name)
-        self.check_removed_rows(1, 2)
-
-    def check_removed_rows(self, *removed_counts: int) -> None:
+    def test_resume_changes_nothing_and_does_not_vouch_for_the_rows(self) -> None:
         arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
-        status = min(1, self.read_summary("out")["writes"]["failed"])
-        self.assertIn("finished already", self.run_spray(*arguments, expected_status=status))
-        lines = self.read_file("out/throughput.csv").splitlines(keepends=True)
-        for removed_count in removed_counts:
-            self.write_file("out/throughput.csv", "".join(lines[:-removed_count]))
-            expected_files = self.read_output_files()
-            self.assertIn("throughput.csv counts", self.run_spray(*arguments, expected_status=2))
-            self.assert_output_files(expected_files)
+        for self.fixture_directory in (RELEASE_DIRECTORY, SECOND_RELEASE_DIRECTORY):
+            for name in ("watched-list", "watched-all", "failed-writes", "failed-last-step"):
+                shutil.rmtree(self.directory / "out", ignore_errors=True)
+                self.copy_fixture(name)
+                status = min(1, self.read_summary("out")["writes"]["failed"])
+                lines = self.read_file("out/throughput.csv").splitlines(keepends=True)
+                for line_count in (len(lines), len(lines) - 1, 1):
+                    self.write_file("out/throughput.csv", "".join(lines[:line_count]))
+                    expected_files = self.read_output_files()
 
-    def test_a_list_of_watched_nics(self) -> None:
-        self.check_truncations("watched-list")
+                    if line_count == 1:
+                        message = self.run_spray(*arguments, expected_status=2)
+                        self.assertIn("throughput.csv differs", message)
+                    else:
+                        message = self.run_spray(*arguments, expected_status=status)
+                        self.assertIn("CSV files are not verified", message)
 
-    def test_all_nics_watched(self) -> None:
-        self.check_truncations("watched-all")
+                    self.assert_output_files(expected_files)
 
-    def test_failed_writes(self) -> None:
-        self.check_truncations("failed-writes")
-
-    def copy_failed_run_without_write_rows(self) -> str:
-        """Returns the data of its report.html."""
+    def test_resume_refuses_a_writes_file_without_its_last_row(self) -> None:
+        self.fixture_directory = SECOND_RELEASE_DIRECTORY
         self.copy_fixture("failed-writes")
-        (self.directory / "out/writes.csv").unlink()
-        return (self.fixture_directory / "failed-writes-report.html").read_text()
-
-    def test_partial_placements_that_only_the_report_has(self) -> None:
-        self.write_file("out/report.html", self.copy_failed_run_without_write_rows())
-        self.check_removed_rows(1, 2)
-
-    def test_a_damaged_report_or_that_of_another_run_proves_nothing(self) -> None:
-        page = self.copy_failed_run_without_write_rows()
-        page = page.replace('"placed_bytes":', '"placed_bytes":9')
-        for text in (page[:-100], page.replace('"digest":"', '"digest":"0')):
-            self.write_file("out/report.html", text)
-            self.run_spray(
-                "run", "out/scenario.toml", "--output=out", "--resume", expected_status=1
-            )
-
-    def test_a_last_step_with_successful_and_failed_writes(self) -> None:
-        self.copy_fixture("failed-last-step")
-        self.check_removed_rows(1)
-
-
-class SecondReleaseThroughputTest(ReleasedThroughputTest):
-    fixture_directory = SECOND_RELEASE_DIRECTORY
-
-
-class KnownIssueReleasedLastRowTest(FixtureTestCase):
-    fixture_directory = SECOND_RELEASE_DIRECTORY
-
-    @unittest.expectedFailure
-    def test_resume_refuses_a_truncation_that_no_other_file_proves(self) -> None:
-        self.copy_fixture("failed-writes")
-        (self.directory / "out/writes.csv").unlink()
-        lines = self.read_file("out/throughput.csv").splitlines(keepends=True)
-        self.write_file("out/throughput.csv", "".join(lines[:-1]))
+        lines = self.read_file("out/writes.csv").splitlines(keepends=True)
+        self.write_file("out/writes.csv", "".join(lines[:-1]))
 
         self.run_spray("run", "out/scenario.toml", "--output=out", "--resume", expected_status=2)
 
@@ -328,7 +298,7 @@ class ReleasedSweepTest(FixtureTestCase):
 
     def test_resume_without_tables_keeps_the_finished_runs(self) -> None:
         stored_files = self.read_output_files()
-        for _ in range(2):  # The second time, the sweep has a manifest and these runs have none.
+        for _ in range(2):  # The second time, the sweep has a record and these runs have none.
             for path in list(self.directory.glob("out/sweep.*")):
                 path.unlink()
 
@@ -349,24 +319,18 @@ class ReleasedSweepTest(FixtureTestCase):
         self.assertIn("run-3: its run has another scenario", error)
         self.assert_output_files(expected_files)
 
-    def test_overwrite_removes_the_temporary_files_of_the_release(self) -> None:
-        for name in ("sweep.csv", "run-0/summary.json", "run-1/scenario.toml"):
-            self.write_file(f"out/{name}.partial", self.read_file(f"out/{name}"))
-        self.write_file("out/run-1/summary.json.partial", "the user's")
-
-        self.run_spray(*self.arguments, "--overwrite")
-
-        expected_paths = [self.directory / "out/run-1/summary.json.partial"]
-        self.assertEqual(list(self.directory.rglob("*.partial")), expected_paths)
-
     def test_only_overwrite_replaces_it(self) -> None:
         self.assertIn("--overwrite", self.run_spray(*self.arguments, expected_status=2))
 
         self.run_spray(*self.arguments, "--overwrite")
 
         self.assertTrue((self.directory / "out/run-0/report.html").exists())
+        root = self.fixture_directory / "sweep"
+        for path in root.rglob("[!.]*.*"):
+            kept_text = self.read_file(f"out/replaced-1/{path.relative_to(root)}")
+            self.assertEqual(kept_text, path.read_text())
 
-    def test_overwrite_removes_only_the_runs_that_the_table_names(self) -> None:
+    def test_overwrite_replaces_only_the_sweeps_runs(self) -> None:
         shutil.copytree(self.directory / "out/run-0", self.directory / "out/run-2027")
 
         self.run_spray("sweep", self.arguments[1], "--output=out", "--overwrite", "--threads=1")
@@ -374,21 +338,14 @@ class ReleasedSweepTest(FixtureTestCase):
         names = {path.name for path in self.directory.glob("out/run-*")}
         self.assertEqual(names, {"run-0", "run-2027"})
 
-    def test_a_separately_resumed_run_stays_the_sweeps(self) -> None:
+    def test_overwrite_keeps_a_separately_resumed_run(self) -> None:
         (self.directory / "out/run-1/summary.json").unlink()
         self.run_spray("run", "out/run-1/scenario.toml", "--output=out/run-1", "--resume")
+        expected_summary = self.read_summary("out/run-1")
 
         self.run_spray(*self.arguments, "--overwrite")
 
-        self.assertTrue((self.directory / "out/run-1/summary.json").exists())
-
-    def test_a_run_that_was_resumed_outside_the_sweep_is_not_overwritten(self) -> None:
-        (self.directory / "out/run-1/summary.json").unlink()
-        (self.directory / "out/run-1").rename(self.directory / "single")
-        self.run_spray("run", "single/scenario.toml", "--output=single", "--resume")
-        (self.directory / "single").rename(self.directory / "out/run-1")
-
-        self.run_spray(*self.arguments, "--overwrite", expected_status=2)
+        self.assertEqual(self.read_summary("out/replaced-1/run-1"), expected_summary)
 
     def test_resume_keeps_a_run_whose_rows_the_user_has_removed(self) -> None:
         for name in ("writes.csv", "throughput.csv"):
@@ -412,6 +369,63 @@ class SecondReleaseInterruptedRunTest(StoredInterruptedRunTest):
 class SecondReleaseSweepTest(ReleasedSweepTest):
     fixture_directory = SECOND_RELEASE_DIRECTORY
     version = "0.2.0"
+
+
+class ThirdReleaseScenarioTest(StoredScenarioTest):
+    fixture_directory = THIRD_RELEASE_DIRECTORY
+
+
+class ThirdReleaseResultsTest(StoredResultsTest):
+    fixture_directory = THIRD_RELEASE_DIRECTORY
+
+
+class ThirdReleaseInterruptedRunTest(StoredInterruptedRunTest):
+    fixture_directory = THIRD_RELEASE_DIRECTORY
+
+
+class ThirdReleaseSweepTest(ReleasedSweepTest):
+    fixture_directory = THIRD_RELEASE_DIRECTORY
+    version = "0.3.0"
+
+
+class ThirdReleaseModesTest(FixtureTestCase):
+    fixture_directory = THIRD_RELEASE_DIRECTORY
+    options = (str(THIRD_RELEASE_DIRECTORY / "results/scenario.toml"), "--output=out", "--resume")
+
+    def test_finished_runs_and_sweeps_keep_their_results(self) -> None:
+        for name, arguments in [
+            ("local", ("run",)),
+            ("control", ("run", "--control")),
+            ("finished-sweep", ("sweep", "--seeds=1-2")),
+        ]:
+            self.copy_fixture(name)
+            expected_files = self.read_output_files()
+
+            self.run_spray(*arguments, *self.options)
+
+            for path, contents in expected_files.items():
+                if "sweep" not in path.name:
+                    self.assertEqual(path.read_bytes(), contents)
+            shutil.rmtree(self.directory / "out")
+
+    def test_an_interrupted_run_recomputes_its_control(self) -> None:
+        self.copy_fixture("interrupted-control")
+
+        self.run_spray("run", *self.options, "--control")
+
+        self.compute_digest(self.options[0], "--control")
+        summaries = [{**self.read_summary(name), "run": None} for name in ("out", "last")]
+        self.assertEqual(*summaries)
+        self.assertFalse((self.directory / "out/.spray-control").exists())
+
+    def test_a_served_run_is_refused(self) -> None:
+        self.copy_fixture("served")
+        expected_files = self.read_output_files()
+
+        message = self.run_spray("run", *self.options, expected_status=2)
+
+        self.assertIn("spray serve wrote it", message)
+        self.assert_output_files(expected_files)
 
 
 class ReleasedSweepWithoutTablesTest(FixtureTestCase):

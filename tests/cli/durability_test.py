@@ -119,7 +119,7 @@ class DurabilityTest(CliTestCase):
         disk = self.assert_durable_at_exit(
             *("run", "job.toml", "--output=out", "--workers=2", "--checkpoint-interval=1ms"),
             "--set=job.steps=200",
-            expected_file_count=12,
+            expected_file_count=10,
         )
 
         self.assertTrue(disk.was_summary_durable_at_last_image_removal)

@@ -63,21 +63,6 @@ class WriteProtectionTest(UserFilesTestCase):
 
 
 class RemovedRunsTest(UserFilesTestCase):
-    def test_resume_replaces_a_row_only_by_the_same_run(self) -> None:
-        self.run_spray(*SWEEP)
-        shutil.rmtree(self.directory / "out/run-1")
-
-        for seeds in ("1", "1,9"):
-            self.assert_refused("only result of run-1", *SWEEP[:-1], f"--seeds={seeds}", "--resume")
-        self.run_spray(*SWEEP, "--resume")
-
-    def test_resume_keeps_a_table_without_any_run(self) -> None:
-        self.run_spray(*SWEEP)
-        for name in ("run-0", "run-1"):
-            shutil.rmtree(self.directory / "out" / name)
-
-        self.assert_refused("only result of run-0", *SWEEP, "--set=job.steps=2", "--resume")
-
     def test_an_unfinished_run_is_compared_with_the_scenario(self) -> None:
         self.run_spray(*SWEEP)
         shutil.rmtree(self.directory / "out/run-0")
@@ -86,7 +71,7 @@ class RemovedRunsTest(UserFilesTestCase):
         self.assert_refused("another scenario", *SWEEP, "--set=job.steps=2", "--resume")
         self.run_spray(*SWEEP, "--resume")
 
-    def test_a_damaged_scenario_shows_no_row_to_be_the_sweeps(self) -> None:
+    def test_the_record_identifies_a_run_with_a_damaged_scenario(self) -> None:
         self.run_spray(*SWEEP)
         (self.directory / "out/run-1/summary.json").unlink()
         self.write_file("out/run-1/scenario.toml", "")
@@ -95,17 +80,7 @@ class RemovedRunsTest(UserFilesTestCase):
             (self.directory / "out" / name / "summary.json").unlink()
             self.write_file(f"out/{name}/scenario.toml", "")
 
-        self.assert_refused("only result of run-0", *SWEEP, "--set=job.steps=2", "--resume")
-
-    def test_another_key_with_the_same_values_is_refused(self) -> None:
-        arguments = (*SWEEP[:-1], "--set=job.steps=1")
-        self.run_spray(*arguments, "--set=traffic.writes=1,2")
-        shutil.rmtree(self.directory / "out/run-1")
-
-        self.assert_refused("only result of run-1", *SWEEP[:-1], "--set=job.steps=1,2", "--resume")
-        table = self.read_file("out/sweep.csv").replace(",", ";").replace("\n", "\r\n")
-        self.write_file("out/sweep.csv", "\ufeff" + table)
-        self.run_spray(*arguments, "--set=traffic.writes=1,2", "--resume")
+        self.assert_refused("another scenario", *SWEEP, "--set=job.steps=2", "--resume")
 
 
 class ForeignSummaryTest(UserFilesTestCase):
@@ -129,7 +104,7 @@ class ForeignSummaryTest(UserFilesTestCase):
         self.run_spray(*RUN, "--set=job.steps=1")
         summary = self.read_summary("out")
         summary["run"] = {"version": "0.2.0"}
-        for option in ("--seed=5", "--set=job.steps=2", "--set=traffic.writes=2"):
+        for option in ("--seed=5", "--set=job.steps=2"):
             arguments = (*RUN, "--set=job.steps=1", option)
             self.run_spray(*arguments, "--overwrite")
             self.write_file("out/summary.json", json.dumps(summary))

@@ -25,47 +25,36 @@ def create_image(output_directory: Path, state_directory: Path) -> Path:
 
 class DamagedRowsTest(ClusterTestCase):
     def check_resume(
-        self,
-        name: str,
-        damage_contents: Callable[[bytes], bytes],
-        expected_reason: str = "fail their checksum",
+        self, name: str, damage_contents: Callable[[bytes], bytes], *options: str
     ) -> None:
         """Without its summary, a finished run is one whose record has every row."""
         self.write_file("job.toml", SMALL_SCENARIO + "[job]\nsteps = 3\n")
-        self.run_spray(*RUN, "--workers=1")
+        self.run_spray(*RUN, *options)
         (self.directory / "out/summary.json").unlink()
         path = self.directory / "out" / name
-        path.write_bytes(damage_contents(path.read_bytes()))
+        damaged_contents = damage_contents(path.read_bytes())
+        path.write_bytes(damaged_contents)
 
         process = self.start_spray(*RUN, "--resume")
 
         self.assert_undisturbed_results(process, 0)
         self.assertEqual(path.read_bytes(), (self.directory / "last" / name).read_bytes())
-        self.assertRegex(process.log, f"out/{name} {expected_reason}; recomputing every step")
+        self.assertEqual((path.parent / "replaced-1" / name).read_bytes(), damaged_contents)
+        self.assertIn("recomputing every step", process.log)
 
     def test_converted_line_ends(self) -> None:
-        self.check_resume("writes.csv", lambda contents: contents.replace(b"\n", b"\r\n"))
+        self.check_resume("writes.csv", lambda data: data.replace(b"\n", b"\r\n"), "--workers=1")
 
     def test_a_zeroed_block(self) -> None:
-        self.check_resume("writes.csv", lambda data: data[:4096] + bytes(4096) + data[8192:])
+        self.check_resume(
+            "writes.csv", lambda data: data[:4096] + bytes(4096) + data[8192:], "--workers=1"
+        )
 
     def test_a_changed_header(self) -> None:
-        reason = r"has \d+ bytes, but the saved state needs its first \d+"
-        self.check_resume("throughput.csv", lambda contents: b"x" + contents[1:], reason)
-        self.assertTrue(self.read_file("out/throughput.csv.unrecognized").startswith("xime_ns"))
+        self.check_resume("throughput.csv", lambda data: b"x" + data[1:], "--workers=1")
 
-    def test_a_zeroed_header_without_a_record(self) -> None:
-        self.write_file("job.toml", SMALL_SCENARIO)
-        self.run_spray(*RUN)
-        (self.directory / "out/summary.json").unlink()
-        damaged_text = "\0" * 512 + self.read_file("out/writes.csv")[512:]
-        self.write_file("out/writes.csv", damaged_text)
-
-        process = self.start_spray(*RUN, "--resume")
-
-        self.assert_undisturbed_results(process, 0)
-        self.assertEqual(self.read_file("out/writes.csv.unrecognized"), damaged_text)
-        self.assertIn("out/writes.csv.unrecognized", process.log)
+    def test_a_zeroed_header_without_a_checkpoint(self) -> None:
+        self.check_resume("writes.csv", lambda data: bytes(512) + data[512:])
 
 
 class LinkedRowsTest(ClusterTestCase):
@@ -84,25 +73,25 @@ class LinkedRowsTest(ClusterTestCase):
         self.assertNotIn("recomputing", process.log)
         self.assertTrue((self.directory / "out/writes.csv").is_symlink())
 
-    def check_resumed_copy(self, original_name: str) -> None:
-        expected_text = self.read_file("moved.csv") + "a later row of the original\n"
+    def test_later_rows_behind_the_link_are_not_truncated(self) -> None:
+        """They may be those of a copy of the directory, which shares the target."""
+        (self.directory / "out/writes.csv").unlink()
+        endless_run = (*RUN, "--set=job.steps=1000000", "--checkpoint-interval=20ms")
+        coordinator = self.start_spray(*endless_run, "--overwrite")
+        wait_until(lambda: "is_prefix" in self.read_file("out/.spray-run"))
+        for _ in range(2):
+            coordinator.wait_for_log(r"checkpoint \d+ at (?!0us)")
+        coordinator.kill_process()
+        expected_text = self.read_file("out/writes.csv") + "a later row\n"
         self.write_file("moved.csv", expected_text)
-        original = self.directory / original_name
-        original.parent.mkdir(exist_ok=True)
-        shutil.copytree(self.directory / "out", self.directory / "copy", symlinks=True)
-        (self.directory / "out").rename(original)
-        (self.directory / "copy").rename(self.directory / "out")
-        process = self.start_spray(*RUN, "--resume")
+        (self.directory / "out/writes.csv").unlink()
+        (self.directory / "out/writes.csv").symlink_to("../moved.csv")
 
-        self.assert_undisturbed_results(process, 0)
-        self.assertNotIn("recomputing", process.log)
+        coordinator = self.start_spray(*endless_run, "--resume")
+
+        coordinator.wait_for_log("epoch 1 starts")
+        self.assertNotIn("recomputing", coordinator.log)
         self.assertEqual(self.read_file("moved.csv"), expected_text)
-
-    def test_a_copy_leaves_the_rows_of_the_original(self) -> None:
-        self.check_resumed_copy("original")
-
-    def test_a_copy_leaves_the_rows_of_an_original_that_it_cannot_find(self) -> None:
-        self.check_resumed_copy("archive/original")
 
     def test_a_target_that_fails_the_checksum_is_unchanged(self) -> None:
         expected_text = self.read_file("moved.csv").replace("1", "2")
@@ -148,7 +137,8 @@ class SlowInjectedFaultTest(ClusterTestCase):
         process = self.start_spray(*RUN, "--resume")
 
         self.assert_undisturbed_results(process, 0)
-        self.assertIn("scenario.toml lists 0", process.log)
+        self.assertIn("with its 0 injected faults", process.log)
+        self.assertIn('"injected_faults"', self.read_file("out/replaced-1/.spray-run"))
 
     def test_a_restored_interrupted_run_gets_no_later_fault(self) -> None:
         self.check_restore(signal.SIGINT)
@@ -204,10 +194,9 @@ class SlowDamagedRecordTest(ClusterTestCase):
         shutil.copy(self.directory / "out/scenario.toml", self.directory / "expected.toml")
         self.write_file("out/.cluster/record", "damaged")
 
-        for _ in ("without a record", "with the new record"):
+        for _ in ("without progress", "with the new progress"):
             (self.directory / "out/summary.json").unlink(missing_ok=True)
             self.assert_undisturbed_results(self.start_spray(*RUN, "--resume"), 0, "expected.toml")
-            self.assertEqual(self.read_file("out/.spray-run"), self.read_file("last/.spray-run"))
 
     def test_a_failed_resume_keeps_the_number_of_injected_faults(self) -> None:
         coordinator = self.start_coordinator(1, "--set=job.steps=1000000")
@@ -217,19 +206,21 @@ class SlowDamagedRecordTest(ClusterTestCase):
         coordinator.send_signal(signal.SIGINT)
         coordinator.wait_for_exit()
         shutil.rmtree(self.directory / "out/.cluster")
+        self.write_file("out/.spray-run", "damaged")
         arguments = (*RUN, "--resume", "--set=job.steps=1000000")
-        for _ in ("with summary.json", "without it"):
-            process = self.start_spray(*arguments, max_file_blocks=1)
+        for max_file_blocks in (1, 8):  # The second lets it save the record, but no summary.
+            process = self.start_spray(*arguments, max_file_blocks=max_file_blocks)
             self.assertEqual(process.wait_for_exit(), 3, process.log)
-            self.assertFalse((self.directory / "out/.cluster/record").exists())
 
-        self.start_spray(*arguments).wait_for_log("(?s)its 1 injected faults.*epoch 1 starts")
+        self.assertFalse((self.directory / "out/summary.json").exists())
+        self.start_spray(*arguments).wait_for_log("epoch 1 starts")
+        self.assertIn("injected faults: 1", self.run_spray("status", "out"))
 
     def test_a_fault_of_the_scenario_does_not_pass_for_an_injected_one(self) -> None:
         self.write_file("job.toml", SMALL_SCENARIO)
         self.run_spray(*RUN, "--workers=1")
         (self.directory / "out/summary.json").unlink()
-        self.write_file("out/.cluster/record", "damaged")
+        self.write_file("out/.spray-run", "damaged")
 
         message = self.run_spray(*RUN, "--resume", "--set=fault.0=", expected_status=2)
 
@@ -265,17 +256,18 @@ class FinishedResultsTest(ClusterTestCase):
         self.assert_output_files(expected_files)
 
 
-class KnownIssueMissingReportTest(ClusterTestCase):
-    @unittest.expectedFailure
-    def test_resume_restores_the_report_or_refuses_the_run(self) -> None:
+class MissingReportTest(ClusterTestCase):
+    def test_resume_refuses_the_run_and_its_remedy_restores_the_report(self) -> None:
         self.write_file("job.toml", SMALL_SCENARIO)
         self.run_spray(*RUN)
-        path = self.directory / "out/report.html"
-        path.unlink()
+        (self.directory / "out/report.html").unlink()
 
-        result = run_program([PROGRAM, *RUN, "--resume"], self.directory)
+        message = self.run_spray(*RUN, "--resume", expected_status=2)
 
-        self.assertEqual(result.returncode, 0 if path.exists() else 2)
+        self.assertIn("report.html is missing; remove summary.json", message)
+        (self.directory / "out/summary.json").unlink()
+        self.run_spray(*RUN, "--resume")
+        self.assertTrue((self.directory / "out/report.html").exists())
 
 
 class SharedBinTest(ClusterTestCase):
@@ -373,7 +365,7 @@ class ShortenedRowsTest(ClusterTestCase):
 
         message = self.run_spray(command, *RUN[1:], "--resume", expected_status=2)
 
-        self.assertRegex(message, f"{name} has .* remove summary.json")
+        self.assertRegex(message, f"{name} differs .* remove summary.json")
         self.assert_output_files(expected_files)
         (self.directory / run_name / "summary.json").unlink()
         self.run_spray(command, *RUN[1:], "--resume")
@@ -404,7 +396,8 @@ class RestoredResultsTest(ClusterTestCase):
 
     def test_the_hidden_files_of_another_run_do_not_identify_the_results(self) -> None:
         for options in ((), ("--workers=1",)):
-            self.run_spray(*RUN, "--seed=2", "--overwrite", *options)
+            shutil.rmtree(self.directory / "out", ignore_errors=True)
+            self.run_spray(*RUN, "--seed=2", *options)
             self.restore_visible_files(seed=1)
 
             message = self.run_spray(*RUN, "--seed=2", "--resume", expected_status=2)
@@ -431,19 +424,16 @@ class RestoredResultsTest(ClusterTestCase):
         self.run_spray(*RUN, "--workers=1")
         (self.directory / "out/summary.json").unlink()
         os.link(self.directory / "out/writes.csv", self.directory / "snapshot.csv")
-        expected_text = self.read_file("snapshot.csv") + "a later row\n"
-        self.write_file("snapshot.csv", expected_text)
 
         self.assert_undisturbed_results(self.start_spray(*RUN, "--resume"), 0)
 
-        self.assertEqual(self.read_file("snapshot.csv"), expected_text)
+        self.assertEqual((self.directory / "snapshot.csv").stat().st_nlink, 1)
 
 
 class UnsavedFaultTest(ClusterTestCase):
     def test_inject_does_not_deny_a_fault_that_the_record_holds(self) -> None:
         coordinator = self.start_coordinator(1, "--set=job.steps=1000000")
-        (self.directory / "out/scenario.toml").unlink()
-        (self.directory / "out/scenario.toml").mkdir()  # No file can replace it.
+        (self.directory / "out/scenario.toml.spray-partial").mkdir()  # No file can replace it.
         self.start_worker(0)
 
         arguments = ("inject", "out", "target=plane", "kind=down", "--token-file=token")
@@ -479,101 +469,40 @@ class CopiedRunTestCase(ClusterTestCase):
         return coordinator.log
 
 
-class KnownIssueRestoredRunTest(CopiedRunTestCase):
-    @unittest.expectedFailure
+class RestoredRunTest(CopiedRunTestCase):
     def test_the_copy_of_a_deleted_run_removes_its_images(self) -> None:
-        shutil.rmtree(self.directory / "out")
-        self.resume_in_directory("copy")
-
-        self.assertFalse(self.image_path.exists())
-
-
-class KnownIssueRestoredRunTestInSweep(KnownIssueRestoredRunTest):
-    command = "sweep"
-    run_name = "run-0"
-
-
-class CopiedRunTest(CopiedRunTestCase):
-    def test_the_copy_of_a_deleted_run_leaves_only_the_images_that_it_names(self) -> None:
-        """As after a move to another file system."""
         expected_rows = self.read_file(f"out/{self.run_name}/writes.csv")
         shutil.rmtree(self.directory / "out")
 
-        log = self.resume_in_directory("copy")
+        self.assertNotIn("recomputing", self.resume_in_directory("copy"))
 
+        self.assertFalse(self.image_path.exists())
         self.assertEqual(self.read_file(f"copy/{self.run_name}/writes.csv"), expected_rows)
-        digest = self.read_summary(f"copy/{self.run_name}")["digest"]
-        self.assertEqual(digest, self.compute_digest("job.toml"))
-        self.assertIn(f"remove {self.image_path.name.split('-')[0]}-*.leaf", log)
-        (self.directory / "copy" / self.run_name / "summary.json").unlink()
-        image_path = create_image(self.directory / "copy" / self.run_name, self.image_path.parent)
-
-        self.resume_in_directory("copy")
-
-        self.assertFalse(image_path.exists())
-
-    def test_a_copy_names_the_images_that_it_leaves(self) -> None:
-        run_id = self.image_path.name.split("-")[0]
-        self.assertIn(f"remove {run_id}-*.leaf", self.resume_in_directory("copy"))
-
-    def test_resuming_a_copy_keeps_the_images_of_the_original(self) -> None:
-        for _ in range(2):
-            self.resume_in_directory("copy")
-            self.assertTrue(self.image_path.exists())
-
-        self.resume_in_directory("out")
-
-        self.assertFalse(self.image_path.exists())
-
-    def test_a_renamed_original_keeps_its_images(self) -> None:
-        (self.directory / "out").rename(self.directory / "original")
-        (self.directory / "copy").rename(self.directory / "out")
-
-        self.resume_in_directory("out")
-
-        self.assertTrue(self.image_path.exists())
-
-    def test_an_original_under_another_parent_keeps_its_images(self) -> None:
-        (self.directory / "archive/2027").mkdir(parents=True)
-        (self.directory / "out").rename(self.directory / "archive/2027/out")
-
-        self.resume_in_directory("copy")
-
-        self.assertTrue(self.image_path.exists())
-
-    def test_a_moved_directory_removes_its_images(self) -> None:
-        (self.directory / "archive").mkdir()
-        (self.directory / "out").rename(self.directory / "archive/moved")
-
-        self.resume_in_directory("archive/moved")
-
-        self.assertFalse(self.image_path.exists())
 
 
-class CopiedSweepTest(CopiedRunTest):
+class RestoredSweepTest(RestoredRunTest):
     command = "sweep"
     run_name = "run-0"
 
 
 class CopiedCheckpointTest(ClusterTestCase):
-    def test_the_copy_and_then_the_original_continue_from_the_checkpoint(self) -> None:
-        def run_to_checkpoint(name: str, *options: str) -> str:
-            coordinator = self.start_spray(
-                *("run", "job.toml", f"--output={name}", "--set=job.steps=1000000", *options),
-                *(f"--listen={self.address}", "--expect-workers=1", "--checkpoint-interval=20ms"),
-            )
-            worker = self.start_worker(0)
-            for _ in range(2):  # The worker has then handled the removals of the first.
-                coordinator.wait_for_log(r"checkpoint \d+ at")
-            coordinator.send_signal(signal.SIGINT)
-            self.assertEqual([coordinator.wait_for_exit(), worker.wait_for_exit()], [3, 3])
-            return coordinator.log
-
-        run_to_checkpoint("out")
+    def test_a_copy_takes_the_checkpoint_and_the_original_still_finishes(self) -> None:
+        options = ["--set=job.steps=1000", "--checkpoint-interval=20ms"]
+        options += [f"--listen={self.address}", "--expect-workers=1"]
+        coordinator = self.start_spray(*RUN, *options)
+        worker = self.start_worker(0)
+        coordinator.wait_for_log(r"checkpoint \d+ at (?!0us)")
+        coordinator.send_signal(signal.SIGINT)
+        self.assertEqual([coordinator.wait_for_exit(), worker.wait_for_exit()], [3, 3])
         shutil.copytree(self.directory / "out", self.directory / "copy")
 
-        for name in ("copy", "out", "copy"):
-            self.assertRegex(run_to_checkpoint(name, "--resume"), r"epoch 1 starts at (?!0us)")
+        for name, start_time in (("copy", "(?!0us)"), ("out", "0us")):
+            coordinator = self.start_spray(*RUN[:2], f"--output={name}", *options, "--resume")
+            worker = self.start_worker(0)
+            self.assertEqual([coordinator.wait_for_exit(), worker.wait_for_exit()], [0, 0])
+            self.assertRegex(coordinator.log, f"epoch 1 starts at {start_time}")
+
+        self.assertTrue(self.read_file("out/writes.csv") == self.read_file("copy/writes.csv"))
 
 
 class FinishedRunTest(ClusterTestCase):
@@ -651,23 +580,21 @@ class FailedRowCopyTest(ClusterTestCase):
         self.write_file("job.toml", SMALL_SCENARIO)
         self.run_spray(*arguments, "--output=out")
         (self.directory / "out/summary.json").unlink()
-        rows_path = (self.directory / "out/writes.csv").rename(self.directory / "rows.csv")
-        (self.directory / "out/writes.csv").symlink_to(rows_path)
-        shutil.copytree(self.directory / "out", self.directory / "copy", symlinks=True)
-        max_size = rows_path.stat().st_size - 1
+        shutil.copytree(self.directory / "out", self.directory / "copy", copy_function=os.link)
+        max_size = (self.directory / "out/writes.csv").stat().st_size - 1
         limit_command = ["env", "--ignore-signal=XFSZ", "prlimit", f"--fsize={max_size}"]
 
         result = run_program(
             [*limit_command, PROGRAM, *arguments, "--output=copy", "--resume"], self.directory
         )
 
-        self.assertEqual(result.returncode, 2)
-        self.assertIn("needs its own copy", result.stderr)
-        self.assertTrue((self.directory / "copy/report.html").exists())
+        self.assertEqual(result.returncode, 3)
+        self.assertIn("copy/writes.csv.spray-partial: File too large", result.stderr)
+        self.assertEqual(self.read_file("copy/writes.csv"), self.read_file("out/writes.csv"))
         self.assertEqual(list(self.directory.glob("copy/*.spray-partial")), [])
 
 
-class KnownIssueRestoredRowsTest(ClusterTestCase):
+class RestoredRowsTest(ClusterTestCase):
     def setUp(self) -> None:
         """Replaces the rows by as many with other numbers, as another release computes them."""
         super().setUp()
@@ -675,6 +602,5 @@ class KnownIssueRestoredRowsTest(ClusterTestCase):
         self.run_spray(*RUN)
         self.write_file("out/writes.csv", self.read_file("out/writes.csv").replace("7", "8"))
 
-    @unittest.expectedFailure
     def test_resume_refuses_other_rows_of_the_same_size(self) -> None:
-        self.run_spray(*RUN, "--resume", expected_status=2)
+        self.assertIn("writes.csv differs", self.run_spray(*RUN, "--resume", expected_status=2))

@@ -151,19 +151,19 @@ class RunTest(CliTestCase):
 
         for option in ("--threads=1", "--workers=1"):
             arguments = ("--output=out", "--overwrite", option)
-            message = self.run_spray("run", "lists-3.toml", *arguments, expected_status=2)
-            self.assertIn("traffic-2.csv exists", message)
             self.run_spray("run", "lists-2.toml", *arguments)
             self.run_spray("run", "lists-1.toml", *arguments)
             names = sorted(path.name for path in self.directory.glob("out/traffic-*"))
             self.assertEqual(names, ["traffic-0.csv", "traffic-2.csv"])
-        self.assertEqual(self.read_file("out/traffic-2.csv"), "the user's")
+        self.run_spray("run", "lists-3.toml", *arguments)
+        self.assertEqual(self.read_file("out/replaced-1/traffic-2.csv"), "the user's")
 
     def test_a_users_cluster_directory_is_kept(self) -> None:
         (self.directory / ".cluster").mkdir()
         self.write_file(".cluster/hosts", "a")
 
-        self.run_spray("run", "job.toml", "--output=.", expected_status=2)
+        self.run_spray("run", "job.toml", "--output=.", "--workers=1")
+        self.run_spray("run", "job.toml", "--output=.", "--overwrite")
 
         self.assertEqual(self.read_file(".cluster/hosts"), "a")
 

@@ -2,9 +2,7 @@
 
 import os
 import shutil
-import time
 import unittest
-from collections.abc import Callable
 from pathlib import Path
 
 from cli_testing import PROGRAM, CliTestCase, run_program
@@ -29,11 +27,13 @@ class KilledOverwriteTest(CliTestCase):
     def list_run_names(self) -> list[str]:
         return sorted(path.name for path in self.directory.glob("out/run-*"))
 
-    def test_resume_removes_the_remaining_runs_of_the_earlier_sweep(self) -> None:
+    def test_resume_completes_the_overwrite(self) -> None:
         self.run_spray(*SWEEP, "--seeds=7-8", "--resume")
 
         self.assertEqual(self.list_run_names(), ["run-0", "run-1"])
         self.assertIn("seed = 8\n", self.read_file("out/run-1/scenario.toml"))
+        expected_summary = self.read_summary("backup/run-2")
+        self.assertEqual(self.read_summary("out/replaced-1/run-2"), expected_summary)
         self.run_spray(*SWEEP, "--seeds=1-3", "--resume", expected_status=2)
 
     def test_resume_of_the_earlier_sweep_keeps_its_remaining_runs(self) -> None:
@@ -55,9 +55,9 @@ class KilledOverwriteTest(CliTestCase):
         paths = (self.directory / "backup", self.directory / "out")
         shutil.copytree(*paths, ignore=shutil.ignore_patterns(".*"), dirs_exist_ok=True)
 
-    def test_a_restored_sweep_accepts_only_its_own_resume(self) -> None:
+    def test_a_restored_sweep_accepts_its_own_resume_and_no_third(self) -> None:
         self.restore_visible_files()
-        for options in (("--seeds=7-8",), (), ("--seeds=1-3", "--set=job.steps=2")):
+        for options in ((), ("--seeds=1-3", "--set=job.steps=2")):
             self.assert_resume_refused(*options)
 
         self.run_spray(*SWEEP, "--seeds=1-3", "--resume")
@@ -65,25 +65,16 @@ class KilledOverwriteTest(CliTestCase):
         for name in ("run-0", "run-1", "run-2"):
             self.assertEqual(self.read_summary(f"out/{name}"), self.read_summary(f"backup/{name}"))
 
-    def assert_restore_kept(self, restore_files: Callable[[], object], changed_path: str) -> None:
-        # Killed sweeps with the same keys, values and seeds have equal tables.
-        self.write_file("backup/sweep.csv", self.read_file("out/sweep.csv"))
-        kill_time = max(path.stat().st_ctime_ns for path in self.directory.glob("out/.spray*"))
-        deadline = time.monotonic() + 60
-        restore_files()
-        # File timestamps advance only with the kernel's tick.
-        while (self.directory / changed_path).stat().st_ctime_ns <= kill_time:
-            self.assertLess(time.monotonic(), deadline)
-            restore_files()
+    def test_a_restored_sweep_is_kept_whatever_its_timestamps(self) -> None:
+        self.restore_visible_files()
+        for path in (*self.directory.glob("out/run-*"), self.directory / "out/.spray-sweep"):
+            path.chmod(path.stat().st_mode)
 
-        self.assert_resume_refused("--seeds=7-8")
+        self.run_spray(*SWEEP, "--seeds=7-8", "--resume")
 
-    def test_a_restored_sweep_without_finished_rows_is_kept(self) -> None:
-        self.assert_restore_kept(self.restore_visible_files, "out/run-2/summary.json")
-
-    def test_a_run_that_was_moved_back_is_kept(self) -> None:
-        path = self.directory / "out/run-2"
-        self.assert_restore_kept(lambda: path.rename(self.directory / "moved").rename(path), "out/run-2")
+        for path in self.directory.glob("backup/**/[!.]*.*"):
+            name = path.relative_to(self.directory / "backup")
+            self.assertEqual(self.read_file(f"out/replaced-1/{name}"), path.read_text())
 
     def test_a_restored_row_of_a_partly_removed_run_is_kept(self) -> None:
         self.restore_visible_files()
@@ -117,12 +108,11 @@ class FullDiskOverwriteTest(CliTestCase):
 
     def test_a_refusal_changes_no_file(self) -> None:
         expected_files = self.read_output_files()
-        for name in ("sweep.csv", "sweep.html", ".spray-sweep"):
-            self.assertEqual(self.overwrite_with_error(name, "EIO"), 2)
-            self.assert_output_files(expected_files)
+        self.assertEqual(self.overwrite_with_error(".spray-sweep", "EIO"), 2)
+        self.assert_output_files(expected_files)
 
     def test_the_earlier_runs_make_room_for_the_tables(self) -> None:
-        self.assertEqual(self.overwrite_with_error("sweep.html", "ENOSPC:when=1"), 0)
+        self.assertEqual(self.overwrite_with_error(".spray-sweep", "ENOSPC:when=1"), 0)
 
         self.assertEqual([row["seed"] for row in self.read_rows("out/sweep.csv")], ["7", "8"])
         self.assertFalse((self.directory / "out/run-2").exists())
@@ -133,32 +123,3 @@ class FullDiskOverwriteTest(CliTestCase):
         self.assertEqual(self.overwrite_with_error("sweep.html", "ENOSPC"), 3)
 
         self.assertEqual(self.read_file("out/sweep.csv"), expected_table)
-
-
-@unittest.skipUnless(shutil.which("strace"), "strace is not installed")
-class KnownIssueKilledOverwriteTest(CliTestCase):
-    def setUp(self) -> None:
-        super().setUp()
-        self.run_spray(*SWEEP, "--seeds=1-3")
-        kill_overwrite(self.directory)
-
-    def advance_change_time(self, name: str, reference_name: str) -> None:
-        path = self.directory / name
-        deadline = time.monotonic() + 60
-        while path.stat().st_ctime_ns <= (self.directory / reference_name).stat().st_ctime_ns:
-            self.assertLess(time.monotonic(), deadline)
-            path.chmod(path.stat().st_mode)
-
-    @unittest.expectedFailure
-    def test_a_restored_run_is_kept_after_a_chmod(self) -> None:
-        path = self.directory / "out/run-2"
-        path.rename(self.directory / "moved").rename(path)
-        self.advance_change_time("out/.spray-sweep", "out/run-2")
-
-        self.run_spray(*SWEEP, "--seeds=7-8", "--resume", expected_status=2)
-
-    @unittest.expectedFailure
-    def test_resume_continues_a_removal_that_has_left_the_summary(self) -> None:
-        self.advance_change_time("out/run-2", "out/.spray-sweep")  # As the removal of .cluster does.
-
-        self.run_spray(*SWEEP, "--seeds=7-8", "--resume")

@@ -107,7 +107,6 @@ class LocalWorkerSweepTest(SweepTestCase):
             self.assert_equals_sweep_in_one_process()
 
     def test_resume_refuses_another_sweep(self) -> None:
-        self.assertIn("holds no sweep", self.run_sweep("--resume", expected_status=2))
         self.run_sweep("--workers=1")
         expected_table = self.read_file("out/sweep.csv")
         for options, expected_message in [

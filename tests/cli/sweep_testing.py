@@ -39,7 +39,7 @@ class SweepTestCase(ClusterTestCase):
         for run in (row["run"] for row in self.read_rows("expected/sweep.csv")):
             summaries = [self.read_summary(f"{parent}/{run}") for parent in ("out", "expected")]
             self.assertEqual({**summaries[0], "run": None}, {**summaries[1], "run": None})
-            paths = (self.directory / "expected" / run).iterdir()
+            paths = (self.directory / "expected" / run).glob("[!.]*")
             names += [f"{run}/{path.name}" for path in paths if path.name != "summary.json"]
         for name in names:
             is_equal = self.read_file(f"out/{name}") == self.read_file(f"expected/{name}")

@@ -1,10 +1,11 @@
-"""A command changes only the files that a run wrote, and a refused command changes none."""
+"""A command deletes only the files that a run wrote, and a refused command changes none."""
 
 import os
 import shutil
 import socket
 import subprocess
 import unittest
+from collections.abc import Sequence
 
 from cli_testing import PROGRAM, SMALL_FABRIC, CliTestCase, run_program, wait_until
 from cluster_testing import SECRET, SprayProcess
@@ -26,60 +27,95 @@ class UserFilesTestCase(CliTestCase):
         self.assertIn(expected_text, self.run_spray(*arguments, expected_status=2))
         self.assert_output_files(expected_files)
 
+    def assert_kept(self, names: Sequence[str], *arguments: str) -> None:
+        """The command succeeds, and puts exactly the files `names` into a new replaced-N."""
+        old_files = self.read_output_files()
+        root = self.directory / "out"
+        kept_directory = root / f"replaced-{len(list(root.glob('replaced-*'))) + 1}"
+
+        result = run_program([PROGRAM, *arguments], self.directory)
+
+        self.assertEqual(result.returncode, 0, result.stderr)
+        kept_files = self.read_output_files().items()
+        self.assertEqual(
+            {path: data for path, data in kept_files if kept_directory in path.parents},
+            {kept_directory / name: old_files[root / name] for name in names},
+        )
+        for name in names:
+            self.assertIn(f"is kept as out/{kept_directory.name}/{name}\n", result.stderr)
+
 
 class RunUserFilesTest(UserFilesTestCase):
-    def test_converted_files_without_a_manifest_are_the_runs(self) -> None:
-        self.write_file("job.toml", LIST_SCENARIO.format("list.csv"))
-        self.write_file("list.csv", WRITE_LIST)
-        for arguments, prefix in [(RUN, b""), (RUN, b"\xef\xbb\xbf"), (SWEEP, b"")]:
-            self.run_spray(*arguments)
-            for path in list(self.directory.glob("out/**/*.*")):
-                if path.name.startswith("."):
-                    path.unlink()
-                else:
-                    path.write_bytes(prefix + path.read_bytes().replace(b"\n", b"\r\n"))
-            expected_summaries = {p: p.read_bytes() for p in self.directory.rglob("summary.json")}
-
-            self.run_spray(*arguments, "--resume")
-
-            for path, expected_summary in expected_summaries.items():
-                self.assertEqual(path.read_bytes(), expected_summary)
-            self.run_spray(*arguments, "--overwrite")
+    def test_overwrite_keeps_nothing_of_an_unchanged_run(self) -> None:
+        for command in (RUN, SWEEP):
+            self.run_spray(*command, "--workers=1")
+            self.assert_kept([], *command, "--set=job.steps=2", "--overwrite")
             shutil.rmtree(self.directory / "out")
 
-    def test_a_printed_or_copied_scenario_does_not_make_a_directory_a_runs(self) -> None:
-        self.compute_digest("job.toml")
-        printed_text = self.run_spray("check", "job.toml", "--print-scenario")
-        for text in (printed_text, self.read_file("last/scenario.toml")):
-            self.write_output_file("scenario.toml", text + "# Measured on the cluster.\n")
-            arguments = ("run", "out/scenario.toml", "--output=out")
-            self.assert_refused("is not a run's output", *arguments, "--overwrite")
-            self.assert_refused("holds no run", *arguments, "--resume")
+    def test_overwrite_deletes_the_rows_of_a_killed_run(self) -> None:
+        command = [PROGRAM, *RUN, "--set=job.steps=1000000"]
+        process = SprayProcess(command, self.directory, SECRET)
+        self.addCleanup(process.kill_process)
+        path = self.directory / "out/writes.csv"
+        wait_until(lambda: path.exists() and "\n2," in path.read_text())
+        process.kill_process()
+
+        self.assert_kept([], *RUN, "--overwrite")
+
+    def test_a_copy_without_its_record_is_verified_and_never_deleted(self) -> None:
+        self.run_spray(*RUN)
+        (self.directory / "out/.spray-run").unlink()
+        text = "\ufeff" + self.read_file("out/scenario.toml").replace("\n", "\r\n")
+        self.write_output_file("scenario.toml", text)
+        self.assertNotIn("not verified", self.run_spray(*RUN, "--resume"))
+        self.write_output_file("writes.csv", self.read_file("out/writes.csv").replace("7", "8"))
+
+        self.assert_refused("writes.csv differs", *RUN, "--resume")
+        self.assert_kept(os.listdir(self.directory / "out"), *RUN, "--overwrite")
+
+    def test_a_printed_scenario_does_not_make_a_directory_a_runs(self) -> None:
+        self.write_output_file(
+            "scenario.toml", self.run_spray("check", "job.toml", "--print-scenario")
+        )
+        for option in ("--overwrite", "--resume"):
+            arguments = ("run", "out/scenario.toml", "--output=out", option)
+            self.assert_refused("is not a run's output", *arguments)
+
+    def test_an_edited_scenario_of_the_earlier_run_is_kept(self) -> None:
+        self.run_spray(*RUN)
+        text = self.read_file("out/scenario.toml").replace("steps = 1", "steps = 2  # Was 1.")
+        self.write_output_file("scenario.toml", text)
+
+        self.assert_kept(["scenario.toml"], "run", "out/scenario.toml", *RUN[2:], "--overwrite")
+
+    def test_no_result_replaces_an_input(self) -> None:
+        self.run_spray(*RUN, "--set=output.writes=false")
+        self.write_output_file("writes.csv", WRITE_LIST)
+        self.write_file("job.toml", LIST_SCENARIO.format("out/writes.csv"))
+
+        self.assert_refused("would replace out/writes.csv", *RUN, "--overwrite")
 
     def test_a_file_that_the_earlier_run_did_not_write_is_kept(self) -> None:
         self.compute_digest("job.toml")
         self.run_spray(*RUN, "--set=output.writes=false")
         self.write_output_file("writes.csv", self.read_file("last/writes.csv"))
-        for _ in ("with a manifest", "as an earlier release left it"):
-            self.assert_refused("writes.csv exists", *RUN, "--overwrite")
-            self.run_spray(*RUN, "--set=output.writes=false", "--overwrite")
-            self.assertEqual(self.read_file("out/writes.csv"), self.read_file("last/writes.csv"))
-            (self.directory / "out/.spray-run").unlink()
+
+        self.assert_kept([], *RUN, "--set=output.writes=false", "--overwrite")
+        self.assert_kept(["writes.csv"], *RUN, "--overwrite")
 
     def test_a_file_that_has_replaced_one_of_the_runs_is_kept(self) -> None:
         self.run_spray(*RUN)
         for name in ("writes.csv", "throughput.csv", "report.html", "summary.json", "suspects.csv"):
             with self.subTest(name):
                 self.write_output_file(name, WRITE_LIST)
-                self.assert_refused(f"{name} exists", *RUN, "--overwrite")
-                (self.directory / "out" / name).unlink()
+                self.assert_kept([name], *RUN, "--overwrite")
 
     def test_resume_keeps_the_users_report(self) -> None:
         self.run_spray(*RUN, "--workers=1")
         (self.directory / "out/summary.json").unlink()
         self.write_output_file("report.html", "<p>Notes</p>")
 
-        self.assert_refused("report.html exists", *RUN, "--resume")
+        self.assert_kept(["report.html"], *RUN, "--resume")
 
     def test_damaged_and_converted_results_can_be_overwritten(self) -> None:
         self.run_spray(*RUN)
@@ -88,7 +124,7 @@ class RunUserFilesTest(UserFilesTestCase):
         self.write_output_file("writes.csv", converted_rows)
         self.write_output_file("summary.json", "\0" * 100)
 
-        self.run_spray(*RUN, "--overwrite")
+        self.assert_kept(["writes.csv", "summary.json"], *RUN, "--overwrite")
 
         self.assertEqual(self.read_file("out/writes.csv"), rows)
 
@@ -98,8 +134,8 @@ class RunUserFilesTest(UserFilesTestCase):
         self.run_spray(*RUN)
         for path in self.directory.glob("out/[!.]*"):
             path.unlink()
-        self.write_output_file("traffic-0.csv", WRITE_LIST)
-        self.assert_refused("traffic-0.csv exists", *RUN, "--overwrite")
+        self.write_output_file("traffic-0.csv", "the user's")
+        self.assert_refused("pass --overwrite", *RUN)
         (self.directory / "out/traffic-0.csv").unlink()
 
         self.run_spray(*RUN)
@@ -127,11 +163,13 @@ class RunUserFilesTest(UserFilesTestCase):
         self.run_spray(*RUN, "--overwrite")
         self.assertFalse((self.directory / "out/.cluster").exists())
 
-    def test_a_marked_cluster_directory_needs_overwrite_for_any_removal(self) -> None:
-        for name in ("status.txt", "contact", "state/0.leaf"):
-            self.write_output_file(".cluster/.spray-cluster", "")
-            self.write_output_file(f".cluster/{name}", "the user's")
-            self.assert_refused("pass --overwrite", *RUN)
+    def test_the_users_files_with_a_coordinators_names_are_kept(self) -> None:
+        names = [".cluster/status.txt", ".cluster/contact", ".cluster/record"]
+        for command in (RUN, SWEEP):
+            for name in names:
+                self.write_output_file(name, "state: the user's")
+            self.assert_refused("exists and is not a", *command, "--workers=1")
+            self.assert_kept(names, *command, "--workers=1", "--overwrite")
             shutil.rmtree(self.directory / "out")
 
     def test_overwrite_keeps_state_files_whose_names_resemble_images(self) -> None:
@@ -157,7 +195,7 @@ class RunUserFilesTest(UserFilesTestCase):
         self.assertEqual(result.returncode, 3, result.stderr)
         self.assertIn("No space left on device", result.stderr)
 
-    def test_an_error_after_the_control_run_is_no_refusal(self) -> None:
+    def test_a_file_that_appears_during_the_control_run_is_kept(self) -> None:
         self.run_spray(*RUN)
         command = [PROGRAM, *RUN, "--overwrite", "--control"]
         command += ["--listen=127.0.0.1:0", "--expect-workers=1"]
@@ -169,8 +207,8 @@ class RunUserFilesTest(UserFilesTestCase):
         command = [PROGRAM, "worker", f"--join={address}", "--threads=1", "--state-dir=state"]
         self.addCleanup(SprayProcess(command, self.directory, SECRET).kill_process)
 
-        self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
-        self.assertIn("report.html exists", coordinator.log)
+        self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
+        self.assertEqual(self.read_file("out/replaced-1/report.html"), "<p>Notes</p>")
 
     def test_overwrite_removes_an_interrupted_control_run(self) -> None:
         options = ("--control", "--listen=127.0.0.1:0", "--expect-workers=1", "--join-timeout=1ms")
@@ -205,6 +243,9 @@ class RunUserFilesTest(UserFilesTestCase):
 
 
 class SweepUserFilesTest(UserFilesTestCase):
+    def list_run_files(self, run_name: str) -> list[str]:
+        return [f"{run_name}/{name}" for name in os.listdir(self.directory / "out" / run_name)]
+
     def test_the_users_table_is_kept(self) -> None:
         self.write_output_file("sweep.csv", "hosts,comment\n8,planned\n")
         for options in ((), ("--overwrite",), ("--resume",)):
@@ -219,14 +260,14 @@ class SweepUserFilesTest(UserFilesTestCase):
         self.run_spray(*SWEEP, "--resume")
 
         self.assertEqual(self.read_summary("out/run-2"), expected_summary)
-        self.assert_refused("run-2 exists and is not", *SWEEP[:-1], "--seeds=1-3", "--overwrite")
+        self.assert_kept(self.list_run_files("run-2"), *SWEEP[:-1], "--seeds=1-3", "--overwrite")
 
     def test_a_separate_run_under_a_listed_name_is_kept(self) -> None:
         self.run_spray(*SWEEP)
         shutil.rmtree(self.directory / "out/run-1")
         self.run_spray("run", "job.toml", "--output=out/run-1", "--threads=1")
 
-        self.assert_refused("run-1 exists and is not", *SWEEP, "--overwrite")
+        self.assert_kept(self.list_run_files("run-1"), *SWEEP, "--overwrite")
 
     def test_a_separately_resumed_run_stays_the_sweeps(self) -> None:
         for options in ((), ("--workers=1",)):
@@ -245,8 +286,8 @@ class SweepUserFilesTest(UserFilesTestCase):
         (self.directory / "out/run-1").symlink_to("../archive")
         expected_summary = self.read_summary("archive")
 
-        self.run_spray(*SWEEP, "--overwrite", expected_status=2)
         self.run_spray(*SWEEP[:-1], "--seeds=1", "--overwrite")
+        self.run_spray(*SWEEP, "--overwrite")
 
         self.assertEqual(self.read_summary("archive"), expected_summary)
 
@@ -261,11 +302,11 @@ class SweepUserFilesTest(UserFilesTestCase):
 
             self.assertEqual(self.read_summary("out/run-1")["status"], "finished")
 
-    def test_a_users_file_in_a_run_is_found_before_any_removal(self) -> None:
+    def test_a_users_file_in_a_run_is_kept(self) -> None:
         self.run_spray(*SWEEP, "--set=output.writes=false")
         self.write_output_file("run-1/writes.csv", WRITE_LIST)
 
-        self.assert_refused("run-1/writes.csv exists", *SWEEP, "--overwrite")
+        self.assert_kept(["run-1/writes.csv"], *SWEEP, "--overwrite")
 
     def test_overwrite_keeps_a_users_file_in_a_runs_cluster_directory(self) -> None:
         self.run_spray(*SWEEP, "--workers=1")
@@ -278,10 +319,9 @@ class SweepUserFilesTest(UserFilesTestCase):
 
     def test_the_users_cluster_directory_is_kept(self) -> None:
         self.write_output_file(".cluster/hosts", "node1")
-        for options in ((), ("--resume",), ("--overwrite",)):
+        for options in ((), ("--resume",), ("--overwrite",), ("--overwrite", "--workers=1")):
             self.run_spray(*SWEEP, *options)
             self.assertEqual(self.read_file("out/.cluster/hosts"), "node1")
-        self.assert_refused(".cluster exists", *SWEEP, "--overwrite", "--workers=1")
 
     def test_overwrite_does_not_remove_a_list_that_the_sweep_reads(self) -> None:
         self.write_file("list.csv", WRITE_LIST)
@@ -290,7 +330,7 @@ class SweepUserFilesTest(UserFilesTestCase):
         (self.directory / "link.csv").symlink_to("out/run-1/traffic-0.csv")
         for path in ("out/run-0/traffic-0.csv", "link.csv"):
             option = f"--set=traffic.file=list.csv,{path}"
-            self.assert_refused(f"would remove {path}", *SWEEP, option, "--overwrite")
+            self.assert_refused(f"would replace {path}", *SWEEP, option, "--overwrite")
 
 
 class ConcurrentRunTest(SweepTestCase):
@@ -298,9 +338,9 @@ class ConcurrentRunTest(SweepTestCase):
 
     sweep_options = ("--seeds=1", "--set=job.steps=1")
 
-    def check_run_is_kept(self, coordinator: SprayProcess, name: str, has_manifest: bool) -> None:
+    def check_run_is_kept(self, coordinator: SprayProcess, name: str, has_record: bool) -> None:
         self.run_spray("run", "job.toml", f"--output={name}", "--set=job.steps=2", "--overwrite")
-        if not has_manifest:
+        if not has_record:
             (self.directory / name / ".spray-run").unlink()
         expected_summary = self.read_summary(name)
 
@@ -312,11 +352,11 @@ class ConcurrentRunTest(SweepTestCase):
     def test_a_copy_under_a_new_name_of_a_resumed_sweep_is_kept(self) -> None:
         self.run_spray(*SWEEP[:-1], *self.sweep_options)
         self.sweep_options = ("--seeds=1-2", "--set=job.steps=1")
-        self.check_run_is_kept(self.start_sweep(1, "--resume"), "out/run-1", has_manifest=False)
+        self.check_run_is_kept(self.start_sweep(1, "--resume"), "out/run-1", has_record=False)
 
     def test_a_run_under_the_name_of_an_overwritten_one_is_kept(self) -> None:
         self.run_spray(*SWEEP[:-1], *self.sweep_options)
-        self.check_run_is_kept(self.start_sweep(1, "--overwrite"), "out/run-0", has_manifest=True)
+        self.check_run_is_kept(self.start_sweep(1, "--overwrite"), "out/run-0", has_record=True)
 
 
 class LinkedStateDirectoryTest(CliTestCase):
@@ -407,34 +447,44 @@ class ResumeRefusalTest(UserFilesTestCase):
 
         self.run_spray(*SWEEP, "--workers=1", "--resume")
 
-    def test_a_run_does_not_take_the_marked_cluster_directory_of_a_sweep(self) -> None:
+    def test_a_run_and_a_sweep_on_workers_share_no_directory(self) -> None:
         self.run_spray(*SWEEP, "--workers=1")
+        self.assert_refused("status.txt exists", *RUN, "--resume")
+        self.run_spray(*RUN, "--overwrite")
+        self.assert_refused("holds a run's results", *SWEEP, "--workers=1", "--resume")
 
-        self.assert_refused(".cluster exists", *RUN, "--overwrite")
-        (self.directory / "out/sweep.csv").rename(self.directory / "out/partial.csv")
-        self.assert_refused(".cluster exists", *RUN, "--overwrite")
-
-    def test_a_sweep_refuses_an_unfinished_separate_run_with_a_record(self) -> None:
+    def test_a_separate_run_that_a_sweep_has_continued_is_not_deleted(self) -> None:
         self.run_spray(*SWEEP[:-1], "--seeds=1")
         self.run_spray("run", "job.toml", "--output=out/run-1", "--seed=2", "--workers=1")
         (self.directory / "out/run-1/summary.json").unlink()
+        self.run_spray(*SWEEP, "--resume", "--workers=1")
+        expected_summary = self.read_summary("out/run-1")
 
-        for options in (("--workers=1",), ()):
-            self.assert_refused("run-1 exists", *SWEEP, "--resume", *options)
+        self.run_spray(*SWEEP, "--overwrite")
 
-    def test_only_workers_continue_a_linked_run(self) -> None:
+        self.assertEqual(self.read_summary("out/replaced-1/run-1"), expected_summary)
+
+    def test_a_linked_run_continues(self) -> None:
         self.run_spray(*SWEEP, "--workers=1")
         (self.directory / "out/run-1").rename(self.directory / "moved")
         (self.directory / "out/run-1").symlink_to(self.directory / "moved")
-        (self.directory / "moved/summary.json").unlink()
+        for options in (("--workers=1",), ()):
+            (self.directory / "moved/summary.json").unlink()
 
-        self.assert_refused("run-1 exists", *SWEEP, "--resume")
-        self.run_spray(*SWEEP, "--resume", "--workers=1")
+            self.run_spray(*SWEEP, "--resume", *options)
+
+            self.assertEqual(self.read_summary("moved")["status"], "finished")
+
+    def test_resume_starts_what_is_missing(self) -> None:
+        for arguments in (RUN, (*RUN, "--control"), SWEEP, (*SWEEP, "--workers=1")):
+            self.run_spray(*arguments, "--resume")
+
+            self.assertTrue(any(self.directory.glob("out/**/summary.json")), arguments)
+            shutil.rmtree(self.directory / "out")
 
     def test_another_programs_summary_is_no_run(self) -> None:
         for name in ("summary.json", "run-0/summary.json"):
             self.write_output_file(name, '{"status": "finished", "loss": 0.1}')
 
-        self.assert_refused("holds no run", *RUN, "--resume")
-        self.assert_refused("holds no run", *RUN, "--resume", "--control")
-        self.assert_refused("holds no sweep", *SWEEP, "--resume")
+        for arguments in (RUN, (*RUN, "--control"), SWEEP):
+            self.assert_refused("summary.json exists and is not", *arguments, "--resume")

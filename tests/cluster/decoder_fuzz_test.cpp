@@ -133,17 +133,7 @@ TEST_F(DecoderFuzzTest, NoAlteredImageOrRecordIsAccepted) {
   RunRecord record;
   record.injected_faults.resize(2);
   record.writer_state = image;
-  const auto decode_own_record = [&](const Bytes& input) {
-    try {
-      const StoredRecord stored = decode_run_record(input);
-      // A mutated build id makes it another build's record, which has the same inputs.
-      EXPECT_EQ(stored.inputs.injected_faults, record.injected_faults);
-      SPRAY_CHECK(stored.progress.has_value());
-    } catch (const InputError& later_version) {
-      throw RunError(later_version.what());
-    }
-  };
-  EXPECT_EQ(count_accepted_mutants({encode_run_record(record)}, decode_own_record), 0);
+  EXPECT_EQ(count_accepted_mutants({encode_run_record(record)}, decode_run_record), 0);
 }
 
 TEST_F(DecoderFuzzTest, MessagesDecodeOrAreRefused) {

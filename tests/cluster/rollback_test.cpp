@@ -315,8 +315,8 @@ TEST_F(RollbackTest, ACheckpointWithTwoCopiesOutlastsLaterOnesWithOne) {
   take_checkpoint(30us, {2});
   EXPECT_FALSE(has_removed_images(1, 1));
   EXPECT_TRUE(has_removed_images(2, 2));
-  const StoredRecord stored = decode_run_record(encode_run_record(directory.get_record()));
-  EXPECT_EQ(stored.progress.value().fallback_checkpoint.time, 10us);
+  const RunRecord stored = decode_run_record(encode_run_record(directory.get_record()));
+  EXPECT_EQ(stored.fallback_checkpoint.time, 10us);
 
   lose_worker(2);
   start_epoch();

@@ -11,8 +11,9 @@ int main() {
   try {
     const auto start_time = std::chrono::steady_clock::now();
     const spray::engine::Model model(spray::load_scenario(kScenarioPath));
-    const spray::report::OutputWriter writer = spray::cli::run_locally(
-        model, {kOutputDirectory, true, spray::get_usable_core_count(), start_time, nullptr});
+    const spray::report::OutputWriter writer =
+        spray::cli::run_locally(model, {kOutputDirectory, spray::store::OpenMode::kOverwrite,
+                                        spray::get_usable_core_count(), start_time, nullptr});
     fmt::print("\n{}\nThat was {}; open {}/report.html for its report.\n",
                writer.format_result_table(), kScenarioPath, kOutputDirectory);
     fmt::print("To run other scenarios, `make build` builds build/bin/spray.\n");

@@ -7,6 +7,7 @@
 #include "cluster/coordinator/run_directory.hpp"
 #include "net/channel/authentication.hpp"
 #include "net/channel/request.hpp"
+#include "store/names.hpp"
 
 namespace spray::cluster {
 namespace {
@@ -16,11 +17,11 @@ namespace fs = std::filesystem;
 constexpr std::uint32_t kContactFileVersion = 2;
 
 AnchoredPath get_contact_path(const AnchoredPath& output_directory) {
-  return get_cluster_directory(output_directory) / report::kContactName;
+  return get_cluster_directory(output_directory) / store::kContactName;
 }
 
 AnchoredPath get_status_path(const AnchoredPath& output_directory) {
-  return get_cluster_directory(output_directory) / report::kStatusName;
+  return get_cluster_directory(output_directory) / store::kStatusName;
 }
 
 std::uint64_t get_coordinator_id() {

@@ -73,10 +73,8 @@ class Coordinator {
                            fmt::format("state: finished\nfinished steps: {0} of {0}\n",
                                        directory_->get_scenario().job.step_count));
       }
-      return {*failure_count,
-              fmt::format("The run in {} has finished already; its results are unchanged.\n",
-                          directory_->get_path().to_string()),
-              address_, directory_->get_record().run_id};
+      return {*failure_count, directory_->describe_finished_run(), address_,
+              directory_->get_record().run_id};
     }
     try {
       start_accepting_workers();

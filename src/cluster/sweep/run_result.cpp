@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/files.hpp"
 #include "report/summary_json.hpp"
-#include "store/output_directory.hpp"
+#include "store/names.hpp"
 
 namespace spray::sweep {
 namespace {
@@ -39,7 +40,7 @@ void add_step(const Json& step, RunResult& result) {
 }  // namespace
 
 std::optional<RunResult> read_run_result(const AnchoredPath& run_directory) {
-  const AnchoredPath path = run_directory / report::kSummaryName;
+  const AnchoredPath path = run_directory / store::kSummaryName;
   if (!has_entry(path)) {
     return std::nullopt;
   }

@@ -33,9 +33,7 @@ struct SweepRun {
   std::uint64_t seed;
   std::optional<RunResult> result{};
   std::optional<std::uint64_t> run_id{};  // Set once it has a record, from which workers resume it.
-  std::uint64_t checkpoint_run_id = 0;    // Of the images of the checkpoint in that record.
   std::uint64_t stored_size = 0;          // Of its directory, if it was unfinished at the resume.
-  bool has_earlier_files = false;         // Of a sweep, at the start. Only those may be replaced.
   std::string error{};                    // Why it failed in this process.
 };
 

@@ -14,6 +14,7 @@
 #include "cluster/sweep/worker_gateway.hpp"
 #include "net/channel/log.hpp"
 #include "net/channel/thread_start.hpp"
+#include "store/cluster_files.hpp"
 
 namespace spray::sweep {
 namespace {
@@ -56,7 +57,8 @@ class SweepCoordinator {
                  {std::bind_front(&SweepCoordinator::handle_join, this),
                   std::bind_front(&SweepCoordinator::handle_loss, this),
                   [this] { return format_status(describe_state()); }}),
-        directory_(sweep, options.cluster.output_directory, options.cluster.open_mode),
+        directory_(sweep, options.cluster.output_directory, options.cluster.open_mode,
+                   /*uses_workers=*/true),
         disk_budget_(sweep, shapes),
         scheduler_(sweep, shapes, pool_, options.policy),
         start_policy_(options.cluster.worker_timeout, options.cluster.join_timeout) {
@@ -73,18 +75,13 @@ class SweepCoordinator {
       if (const auto run_id = sweep.runs[index].run_id) {
         run_indices_[*run_id] = index;
       }
-      if (const std::uint64_t run_id = sweep.runs[index].checkpoint_run_id; run_id != 0) {
-        run_indices_.emplace(run_id, index);
-      }
     }
-    directory_.start_sweep(/*uses_workers=*/true);
+    directory_.start_sweep();
   }
 
   std::optional<std::string> run_to_end() {
     try {
       create_private_directory(cluster::get_cluster_directory(directory_.get_path()));
-      // publish_contact removes the last other file that identifies the directory.
-      report::mark_coordinator_directory(directory_.get_path());
       publish_contact(options_.cluster, directory_.get_path(), gateway_.get_address(), secret_);
       if (count_remaining_runs() != 0) {
         start_local_workers(options_.cluster, directory_.get_path(), gateway_.get_address(),
@@ -115,7 +112,6 @@ class SweepCoordinator {
     std::size_t released_worker_count = 0;
     bool is_released = false;
     bool is_deferred = false;
-    bool is_repeated = false;
     bool is_starting = true;  // Its coordinator has not reported yet.
   };
 
@@ -298,11 +294,7 @@ class SweepCoordinator {
     }
     cluster::CoordinatorOptions options = options_.cluster;
     options.output_directory = directory_.get_path() / run.name;
-    // A run that was interrupted during its setup has a directory, but has reported no id.
-    const bool is_repeated = started_runs_.contains(index);
-    options.open_mode = run.run_id                             ? cluster::OpenMode::kResume
-                        : run.has_earlier_files || is_repeated ? cluster::OpenMode::kOverwrite
-                                                               : cluster::OpenMode::kCreate;
+    options.open_mode = cluster::OpenMode::kResume;
     options.listen_address.reset();
     options.expected_worker_count = options.local_worker_count = 0;
     RunServices services{
@@ -324,7 +316,6 @@ class SweepCoordinator {
       return false;
     }
     started_runs_.insert(index);
-    entry.is_repeated = is_repeated;
     entry.finished_share = run.run_id ? std::nullopt : std::optional(0.0);
     first_start_time_ = first_start_time_.value_or(entry.start_time);
     runs_[index] = std::move(entry);
@@ -391,9 +382,6 @@ class SweepCoordinator {
     needs_assignment_ = true;
     start_policy_.handle_start();  // Its waits count from the end of the last run.
     if (outcome.lacks_thread) {
-      if (!entry.is_repeated) {
-        started_runs_.erase(index);
-      }
       scheduler_.requeue_run(index);
       handle_thread_refusal(outcome.error);
       return;
@@ -468,7 +456,7 @@ class SweepCoordinator {
       for (const RunIndex index : started_runs_) {
         run_ids.push_back(sweep_.runs[index].run_id.value_or(0));
       }
-      report::remove_local_images(directory_.get_path(), run_ids);
+      store::remove_local_images(directory_.get_path(), run_ids);
     }
     if (!is_complete && options_.cluster.expects_successor()) {
       return;

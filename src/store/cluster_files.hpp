@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "store/directory.hpp"
+
+// The files in DIR/.cluster. Beside a record they can all be recomputed, so the record omits them.
+namespace spray::store {
+
+// The coordinator's files of any release that exist there, relative to `directory`. Returns
+// .cluster itself if that is no directory.
+std::vector<std::string> find_cluster_files(const AnchoredPath& directory);
+
+// Throws std::system_error if `directory`, or a hidden one of spray's in it, is read-only.
+void check_write_access(const AnchoredPath& directory);
+
+// Removes the checkpoint images and the spooled results in .cluster. Other runs may share a state
+// directory behind a symbolic link, so there it removes only the images of `run_ids`.
+void remove_local_images(const AnchoredPath& directory,
+                         std::span<const std::uint64_t> run_ids = {});
+
+// Removes the images, then the files of find_cluster_files, then .cluster if it is empty. Unless
+// `is_recorded`, those files may be the user's or an earlier release's, and go to replaced-N/.
+void remove_cluster_files(Directory& directory, bool is_recorded);
+
+}  // namespace spray::store

@@ -1,0 +1,112 @@
+#include "store/row_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <system_error>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace spray::store {
+
+RowFile::RowFile(Directory& directory, std::string name, std::string_view header)
+    : directory_(directory),
+      name_(std::move(name)),
+      header_(header),
+      path_(directory.get_path() / name_),
+      file_(path_, O_RDWR | O_CREAT | O_APPEND) {
+  if (file_.get_size() == 0) {
+    directory_.get_record().files[name_] = {compute_fingerprint(header)};
+  }
+}
+
+void RowFile::write_header() {
+  if (file_.get_size() == 0) {
+    append_rows(header_);
+    commit_rows();
+  }
+}
+
+// Memory that a virtual machine touches for the first time costs more than writing it to disk, so a
+// large file reuses the same pages of the page cache.
+void RowFile::append_rows(std::string_view rows) {
+  constexpr std::size_t kMaxCachedSize = std::size_t{16} << 20;
+  file_.write_text(rows);
+  hasher_.add_text(rows);
+  cached_size_ += rows.size();
+  if (cached_size_ >= kMaxCachedSize) {
+    file_.drop_cached_pages();
+    cached_size_ = 0;
+  }
+}
+
+void RowFile::check_size() const {
+  if (file_.get_size() != hasher_.get_fingerprint().size) {
+    throw_change_error();
+  }
+}
+
+void RowFile::commit_rows() noexcept {
+  committed_hasher_ = hasher_;
+  committed_ = hasher_.get_fingerprint();
+}
+
+void RowFile::sync_committed_rows() const {
+  truncate_to_committed_rows();
+  file_.sync_to_disk();
+}
+
+void RowFile::truncate_to_committed_rows() const {
+  if (file_.get_size() < committed_.size || find_inode_number(path_) != file_.get_inode_number()) {
+    throw_change_error();
+  }
+  if (file_.get_size() > committed_.size) {
+    file_.truncate_to(committed_.size);
+  }
+}
+
+bool RowFile::has_only_unrecorded_rows() const {
+  return committed_.size > header_.size() &&
+         !directory_.get_record().files.at(name_).back().is_prefix;
+}
+
+void RowFile::record_committed_rows() const {
+  directory_.get_record().files[name_] = {
+      {committed_.size, committed_.checksum, committed_.size > header_.size()}};
+}
+
+void RowFile::finish_file(std::string_view provisional_rows) const {
+  truncate_to_committed_rows();
+  try {
+    file_.write_text(provisional_rows);
+  } catch (const std::system_error&) {
+    sync_committed_rows();
+    throw;
+  }
+  file_.sync_to_disk();
+  Hasher hasher = committed_hasher_;
+  hasher.add_text(provisional_rows);
+  directory_.get_record().files[name_] = {hasher.get_fingerprint()};
+}
+
+void RowFile::verify_committed_rows() {
+  if (file_.get_size() < committed_.size) {
+    throw RunError(fmt::format("{} has {} bytes, but the saved state needs its first {}",
+                               path_.to_string(), file_.get_size(), committed_.size));
+  }
+  hasher_ = Hasher();
+  hasher_.add_file(file_, committed_.size);
+  if (hasher_.get_fingerprint() != committed_) {
+    throw RunError(fmt::format("the first {} bytes of {} fail their checksum", committed_.size,
+                               path_.to_string()));
+  }
+  commit_rows();
+}
+
+void RowFile::throw_change_error() const {
+  throw RunError(
+      fmt::format("another program has changed or removed {} during the run", path_.to_string()));
+}
+
+}  // namespace spray::store

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/anchored_path.hpp"
+#include "scenario/scenario.hpp"
+
+// A run's scenario.toml and list files.
+namespace spray::store {
+
+// Follows the heading in the scenario.toml of `spray serve`. Unlike the record, it is copied with
+// the visible files. No scenario checksum covers it.
+inline constexpr std::string_view kServedComment =
+    "# Run by spray serve: the results also depend on the clients' writes.\n";
+
+bool has_served_comment(const AnchoredPath& directory);
+
+// Of the files that save `scenario`. Another release may write the same scenario differently.
+std::uint64_t compute_scenario_checksum(const Scenario& scenario);
+
+// Returns nothing if the files are missing or invalid.
+std::optional<Scenario> load_saved_scenario(const AnchoredPath& directory);
+
+// `scenario` without its last faults, as far as they are the first of `injected_faults`.
+Scenario remove_injected_faults(Scenario scenario, std::span<const Fault> injected_faults);
+
+}  // namespace spray::store

@@ -1,0 +1,122 @@
+#include "store/stored_run.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.hpp"
+#include "store/directory.hpp"
+#include "store/legacy_reader.hpp"
+#include "store/names.hpp"
+#include "store/saved_scenario.hpp"
+
+namespace spray::store {
+namespace {
+
+// summary.json goes first: it must not outlive the rows that it describes.
+constexpr std::array<std::string_view, 5> kResultNames{kSummaryName, kReportName, kSuspectsName,
+                                                       kWritesName, kThroughputName};
+
+// scenario.toml goes last: without a record, it shows that the other files are a run's.
+void sort_names(std::vector<std::string>& names) {
+  std::ranges::stable_sort(names, {}, [](const std::string& name) {
+    return std::pair(std::ranges::find(kResultNames, name), name == kResolvedScenarioName);
+  });
+}
+
+// Also true if the files are damaged, or differ only in their formatting.
+bool has_recorded_scenario(const AnchoredPath& directory, const Record& record) {
+  if (std::ranges::all_of(record.files, [&](const auto& file) {
+        return is_result_name(file.first) || matches_record(directory, file.first, record);
+      })) {
+    return true;
+  }
+  const std::optional<Scenario> scenario = load_saved_scenario(directory);
+  if (!scenario) {
+    return true;
+  }
+  const Scenario initial_scenario = remove_injected_faults(*scenario, record.injected_faults);
+  return has_served_comment(directory) == record.is_served &&
+         initial_scenario.faults.size() + record.injected_faults.size() ==
+             scenario->faults.size() &&
+         compute_scenario_checksum(initial_scenario) == record.scenario_checksum;
+}
+
+}  // namespace
+
+std::vector<std::string> list_result_names(const Scenario& scenario) {
+  std::vector<std::string> names(kResultNames.begin(), kResultNames.end());
+  if (scenario.output.write_share == 0.0) {
+    std::erase(names, kWritesName);
+  }
+  return names;
+}
+
+std::vector<std::string> list_output_names(const Scenario& scenario) {
+  std::vector<std::string> names = list_result_names(scenario);
+  std::ranges::move(list_saved_scenario_files(format_scenario(scenario)),
+                    std::back_inserter(names));
+  sort_names(names);
+  return names;
+}
+
+bool is_result_name(std::string_view name) { return std::ranges::count(kResultNames, name) != 0; }
+
+void check_inputs(const AnchoredPath& directory, std::span<const std::string> names,
+                  const std::set<std::filesystem::path>& input_paths) {
+  for (const std::string& name : names) {
+    for (const std::filesystem::path& path : input_paths) {
+      if (std::error_code ignored_error;
+          std::filesystem::equivalent(path, (directory / name).get_path(), ignored_error)) {
+        throw InputError(
+            fmt::format("the results would replace {}, which is an input; choose another --output",
+                        path.string()));
+      }
+    }
+  }
+}
+
+nlohmann::json read_summary(const AnchoredPath& directory) {
+  auto summary = nlohmann::json::parse(read_regular_file(directory / kSummaryName), nullptr,
+                                       /*allow_exceptions=*/false);
+  if (summary.contains("format_version") && summary.contains("status") && summary.contains("run")) {
+    return summary;
+  }
+  return nullptr;
+}
+
+bool is_finished_summary(const nlohmann::json& summary) {
+  return !summary.is_null() && summary.at("status") == "finished";
+}
+
+StoredRun::StoredRun(const AnchoredPath& directory)
+    : summary(read_summary(directory)),
+      record(decode_record(read_regular_file(directory / kRunRecordName))) {
+  is_described =
+      record && has_recorded_scenario(directory, *record) &&
+      (!is_finished_summary(summary) || matches_record(directory, kSummaryName, *record));
+  if (!is_described) {
+    names = infer_run_files(directory, summary);
+  }
+  has_held_run = record || !names.empty();
+  if (record) {
+    for (const auto& [name, versions] : record->files) {
+      names.push_back(name);
+    }
+  }
+  names = find_entries(directory, names);
+  sort_names(names);
+}
+
+decltype(Record::files) StoredRun::list_deletable_files() const {
+  auto files = record.value_or(Record{}).files;
+  for (auto& [name, versions] : files) {
+    for (Fingerprint& version : versions) {
+      version.is_prefix = version.is_prefix && is_described;
+    }
+  }
+  return files;
+}
+
+}  // namespace spray::store

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "store/directory.hpp"
+
+// A directory of runs, run-0 to run-N, and of tables that are derived from their summaries. The
+// tables are never parsed, and nothing here depends on their names or on why the runs differ.
+namespace spray::store {
+
+struct SweepOptions {
+  OpenMode mode = OpenMode::kCreate;
+  bool uses_workers = false;
+  std::size_t run_count = 0;
+  std::function<Scenario(std::size_t run_index)> load_scenario;
+  std::uint64_t plan_checksum = 0;  // Equal for two commands that give the same runs.
+  std::vector<std::string> table_names;
+  std::set<std::filesystem::path> input_paths;
+};
+
+struct ResumedRun {
+  std::size_t index = 0;
+  std::uint64_t run_id = 0;  // 0 if it has finished without one.
+  bool is_finished = false;
+};
+
+class SweepStore {
+ public:
+  // Locks the directory, and changes no file. Throws InputError if it is unusable, if
+  // `options.mode` refuses its contents, or if the sweep would replace one of its inputs.
+  SweepStore(const AnchoredPath& path, SweepOptions options);
+
+  [[nodiscard]] const AnchoredPath& get_path() const { return directory_.get_path(); }
+  [[nodiscard]] const std::vector<ResumedRun>& get_resumed_runs() const { return resumed_runs_; }
+  [[nodiscard]] const std::set<std::size_t>& get_deferred_runs() const {
+    return directory_.get_record().deferred_runs;
+  }
+
+  // The bytes that are free on the disk, and those that start_sweep will free.
+  [[nodiscard]] std::uint64_t measure_available_size() const;
+
+  // Discards the runs that this sweep replaces, and saves `tables`. Each run is then opened with
+  // OpenMode::kResume. Throws InputError before the first change, and RunError after it.
+  void start_sweep(std::span<const OutputFile> tables);
+
+  // `tables` have the results of `finished_runs`. These throw std::system_error.
+  void save_tables(std::span<const OutputFile> tables, std::set<std::size_t> finished_runs);
+  void save_deferred_runs(const std::set<std::size_t>& indices);
+
+ private:
+  struct ReplacedRun {
+    std::string name;
+    std::vector<std::string> file_names;
+    bool is_deleted = false;  // Otherwise even the files that match its record are kept.
+  };
+
+  [[nodiscard]] bool keeps_cluster_files() const {
+    return options_.mode == OpenMode::kResume && options_.uses_workers;
+  }
+  void open_directory();
+  void check_start(std::size_t earlier_run_count) const;
+  void find_resumed_runs(std::size_t earlier_run_count, bool completes_overwrite);
+  // Plans the removal of the entry run-`index`, if it is in the way or is the earlier sweep's.
+  void plan_removal(std::size_t index, bool may_delete);
+  void remove_run(const ReplacedRun& run);
+  void save_overwrite_record() const;
+
+  SweepOptions options_;
+  Directory directory_;
+  bool has_held_sweep_ = false;
+  bool has_earlier_record_ = false;
+  std::vector<ResumedRun> resumed_runs_;
+  std::vector<ReplacedRun> replaced_runs_;
+};
+
+}  // namespace spray::store
