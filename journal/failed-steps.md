@@ -10,7 +10,7 @@ The first two runs lose 16 steps and the third none, but every table and chart r
 | Charge them the ideal time | 4.8 s for all three | Never for a permanent fault, and a short outage that fails a write gets a short time |
 | Sort them last (chosen) | failed, failed, 4.8 s | |
 
-`Histogram` counts `kNever` as a value after all others, and `StepResult::get_duration` returns it for a failed step. Every ordering and
+`StepResult::get_duration` returns `kNever` for a failed step, which sorts after all other values. Every ordering and
 statistic of steps, blocks and sweeps reads that one value. A mean over a failed step is `null`.
 
 **`steps[].slowest_ns` keeps its number.** I first meant to make it `null`. It is documented as the time to the last completion, scripts

@@ -28,6 +28,10 @@ ControlResults read_control_results(const AnchoredPath& output_directory) {
   ControlResults results;
   for (const Json& step : summary.at("steps")) {
     results.slowest_times.push_back(parse_time_json(step.at("slowest_ns")));
+    const Picoseconds end_time =
+        parse_time_json(step.at("start_ns")) + std::max(results.slowest_times.back(), {});
+    results.job_time =
+        step.at("failed_writes") != 0 ? kNever : std::max(results.job_time, end_time);
   }
   for (const Json& fault : summary.at("faults")) {
     const Json& pace = fault.at("pace");

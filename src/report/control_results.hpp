@@ -19,6 +19,7 @@ struct ControlResults {
   };
 
   std::vector<Picoseconds> slowest_times;  // By step.
+  Picoseconds job_time{0};                 // The last step's end; kNever if a step failed.
   std::vector<FaultResult> faults;
 };
 

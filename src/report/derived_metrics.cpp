@@ -125,6 +125,11 @@ std::optional<BlockBandwidth> compute_bandwidth(const Scenario& scenario, const 
   return BlockBandwidth{collective.name, bus_bandwidth / collective.bus_factor, bus_bandwidth};
 }
 
+Picoseconds get_percentile(std::span<const Picoseconds> sorted_times, std::size_t percent) {
+  return sorted_times.empty() ? metrics::kUnset
+                              : sorted_times[(sorted_times.size() * percent - 1) / 100];
+}
+
 std::vector<std::uint32_t> select_largest_indices(
     std::size_t count, std::size_t limit,
     const std::function<std::int64_t(std::uint32_t)>& get_weight) {
@@ -152,14 +157,17 @@ std::string format_time(Picoseconds time) {
     return "-";
   }
   using namespace std::chrono_literals;
-  const auto format_tenths = [time](Picoseconds unit, std::string_view unit_name) {
-    const std::int64_t tenths = (time + unit / 20) / (unit / 10);
-    return fmt::format("{}.{} {}", format_count(tenths / 10), tenths % 10, unit_name);
+  // Instants within one late step must stay distinct, so every form resolves a microsecond.
+  const auto format_decimal = [time](Picoseconds unit, Picoseconds resolution, int digit_count,
+                                     std::string_view unit_name) {
+    const std::int64_t count = (time + resolution / 2) / resolution;
+    return fmt::format("{}.{:0{}} {}", format_count(count / (unit / resolution)),
+                       count % (unit / resolution), digit_count, unit_name);
   };
-  if (time >= 1000s) {
-    return format_tenths(1s, "s");
+  if (time >= 1s) {
+    return format_decimal(1s, 1us, 6, "s");
   }
-  return time >= 100ms ? format_tenths(1ms, "ms") : format_tenths(1us, "us");
+  return time >= 100ms ? format_decimal(1ms, 1us, 3, "ms") : format_decimal(1us, 100ns, 1, "us");
 }
 
 std::string format_outcome_time(Picoseconds time) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,6 +32,9 @@ struct BlockBandwidth {
 std::optional<BlockBandwidth> compute_bandwidth(const Scenario& scenario, const RunResults& results,
                                                 std::uint32_t block_index);
 
+// The nearest-rank percentile of `sorted_times`; metrics::kUnset if there is none.
+Picoseconds get_percentile(std::span<const Picoseconds> sorted_times, std::size_t percent);
+
 // The `limit` indices below `count` with the largest `get_weight`, in ascending order.
 std::vector<std::uint32_t> select_largest_indices(
     std::size_t count, std::size_t limit,
@@ -39,7 +43,7 @@ std::vector<std::uint32_t> select_largest_indices(
 // For people, such as "the ports into NIC 17".
 std::string describe_resource(const metrics::IdealBound& bound);
 
-// For people, such as "1,352.5 us" or "4,810.2 ms".
+// For people, such as "1,352.5 us" or "4.810204 s".
 std::string format_time(Picoseconds time);
 // The same for the time of a step, a block or a run, where kNever means that a write failed.
 std::string format_outcome_time(Picoseconds time);

@@ -71,13 +71,11 @@ Json make_steps(const RunResults& results) {
   return steps;
 }
 
-// The faults that lost most packets, in the scenario's order.
+// The costliest faults, in that order.
 Json make_faults(const RunSummary& summary) {
   Json faults = Json::array();
-  for (const std::uint32_t index : select_largest_indices(
-           summary.scenario.faults.size(), kMaxFaultCount, [&](std::uint32_t fault) {
-             return summary.results.totals.faults.get_value(fault).lost_packets;
-           })) {
+  for (const std::uint32_t index : rank_faults(summary.results.fault_costs, summary.results.totals,
+                                               summary.scenario.faults.size(), kMaxFaultCount)) {
     faults.push_back(make_fault_json(summary, index));
     faults.back()["index"] = index;
   }

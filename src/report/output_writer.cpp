@@ -115,7 +115,7 @@ struct OutputWriter::Implementation {
     isolate_step_goodput(chunk, open_goodput);
     open_goodput = std::exchange(chunk.open_goodput, {});
     open_throughput_rows = std::move(open_rows);
-    results.add_step(std::move(chunk), scenario->traffic.size());
+    results.add_step(std::move(chunk), *scenario);
     results.steps.back().critical_path = std::move(critical_path);
     check_last_step();
     if (std::ranges::any_of(row_files, &RowFile::has_only_unrecorded_rows)) {

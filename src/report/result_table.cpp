@@ -35,60 +35,81 @@ std::string format_steps(const std::vector<StepResult>& steps) {
   return text + '\n';
 }
 
-std::string format_faults(const std::vector<Fault>& faults, const metrics::Totals& totals) {
-  constexpr std::string_view kRow = "{:>5}  {:>13}  {:>13}  {:>16}  {}\n";
-  std::string text =
-      fmt::format(kRow, "fault", "lost packets", "recovery", "until next fault", "description");
-  for (const std::uint32_t index : select_largest_indices(
-           faults.size(), kMaxRowCount,
-           [&](std::uint32_t fault) { return totals.faults.get_value(fault).lost_packets; })) {
-    const metrics::FaultTotals& fault = totals.faults.get_value(index);
+std::string format_faults(const std::vector<Fault>& faults, const RunResults& results) {
+  constexpr std::string_view kRow = "{:>5}  {:>9}  {:>12}  {:>12}  {:>12}  {:>12}  {}\n";
+  std::string text = fmt::format(kRow, "fault", "in steps", "ideal cost", "repair cost",
+                                 "lost packets", "recovery", "description");
+  for (const std::uint32_t index :
+       rank_faults(results.fault_costs, results.totals, faults.size(), kMaxRowCount)) {
+    const FaultCost& cost = results.fault_costs.get_value(index);
+    const metrics::FaultTotals& fault = results.totals.faults.get_value(index);
+    const std::string step_count =
+        cost.delayed_step_count == 0 ? "-" : format_count(cost.delayed_step_count);
+    const bool has_failed = cost.failed_step_count != 0;
     text += fmt::format(
-        kRow, index, format_count(fault.lost_packets), format_time(fault.recovery.duration),
-        format_time(fault.isolated_recovery.duration), describe_fault(faults[index]));
+        kRow, index, has_failed ? format_count(cost.failed_step_count) + " failed" : step_count,
+        format_time(has_failed ? kNever : cost.ideal_cost), format_time(cost.repair_cost),
+        format_count(fault.lost_packets), format_time(fault.isolated_recovery.duration),
+        describe_fault(faults[index]));
   }
   if (faults.size() > kMaxRowCount) {
-    text +=
-        fmt::format("       (the {} of {} faults that lost most)\n", kMaxRowCount, faults.size());
+    text += fmt::format("       (the {} of {} faults that cost most)\n", kMaxRowCount,
+                        format_count(faults.size()));
   }
   return text + '\n';
 }
 
+std::string format_cost(Picoseconds time, Picoseconds control_time) {
+  return fmt::format("{} {}", time >= control_time ? "cost" : "saved",
+                     format_time(std::chrono::abs(time - control_time)));
+}
+
+// The percentage is of the job's time. The steps' own times can be a tiny part of it.
 std::string format_control(const RunResults& results, const ControlResults& control) {
-  Picoseconds time{0};
-  Picoseconds control_time{0};
-  bool has_failed_write = false;
-  for (std::size_t step = 0; step < results.steps.size(); ++step) {
-    time += std::chrono::floor<std::chrono::nanoseconds>(
-        std::max(results.steps[step].slowest_time, {}));
-    control_time += std::max(control.slowest_times.at(step), {});
-    has_failed_write |= results.steps[step].failed_write_count != 0;
+  const auto round_time = [](Picoseconds time) -> Picoseconds {
+    return std::chrono::floor<std::chrono::nanoseconds>(std::max(time, {}));
+  };
+  if (control.job_time == kNever) {
+    return "control  writes fail without the faults too\n";
   }
-  const std::string prefix =
-      fmt::format("control  {} without the faults{}", format_time(control_time),
-                  results.steps.size() > 1 ? " in all steps" : "");
-  if (has_failed_write) {
-    return prefix + "; not comparable, since writes failed\n";
+  std::string text =
+      fmt::format("control  the job takes {} without the faults", format_time(control.job_time));
+  if (results.compute_job_time() == kNever) {
+    return text + "; not comparable, since writes failed\n";
   }
-  return fmt::format("{}, which {} {} ({:+.1f}%)\n", prefix,
-                     time >= control_time ? "cost" : "saved",
-                     format_time(std::chrono::abs(time - control_time)),
-                     100.0 * (time - control_time) / std::max(control_time, Picoseconds{1}));
+  if (results.steps.size() < control.slowest_times.size()) {
+    return text + "; not comparable, since this run is unfinished\n";
+  }
+  const Picoseconds job_time = round_time(results.compute_job_time());
+  text += fmt::format(
+      ", which {} ({:+.1f}%)\n", format_cost(job_time, control.job_time),
+      100.0 * (job_time - control.job_time) / std::max(control.job_time, Picoseconds{1}));
+  if (results.steps.size() > 1) {
+    Picoseconds step_time{0};
+    Picoseconds control_step_time{0};
+    for (std::size_t step = 0; step < results.steps.size(); ++step) {
+      step_time += round_time(results.steps[step].slowest_time);
+      control_step_time += round_time(control.slowest_times.at(step));
+    }
+    text += fmt::format(
+        "         its steps, without the gaps between them, take {}; there the faults {}\n",
+        format_time(control_step_time), format_cost(step_time, control_step_time));
+  }
+  return text;
 }
 
 // Empty for a single step, whose row says the same.
 std::string format_step_distribution(const RunResults& results) {
-  const metrics::Histogram times = results.collect_step_times();
-  if (times.get_count() < 2) {
+  const std::vector<Picoseconds> times = results.sort_step_times();
+  if (times.size() < 2) {
     return {};
   }
-  const auto format_percentile = [&](std::uint32_t percent) {
-    return format_outcome_time(times.get_percentile(percent).value_or(metrics::kUnset));
-  };
-  return fmt::format("steps    {} ok, {} failed; p50 {}, p99 {}\n",
-                     format_count(times.get_count() - times.get_unbounded_count()),
-                     format_count(times.get_unbounded_count()), format_percentile(50),
-                     format_percentile(99));
+  const std::size_t failed_count = std::ranges::count(times, kNever);
+  return fmt::format(
+      "steps    {} ok, {} failed; p50 {}, p99 {}{}\n", format_count(times.size() - failed_count),
+      format_count(failed_count), format_outcome_time(get_percentile(times, 50)),
+      format_outcome_time(get_percentile(times, 99)),
+      failed_count != 0 ? "" : "; the last ends at " + format_time(results.compute_job_time()));
 }
 
 // P1 and P2 end the run if they are broken, and one run cannot test P5.
@@ -113,7 +134,7 @@ std::string format_result_table(const RunSummary& summary) {
   std::string text = format_steps(results.steps);
   text += format_block_table(summary) + format_critical_path(summary);
   if (!summary.scenario.faults.empty()) {
-    text += format_faults(summary.scenario.faults, results.totals);
+    text += format_faults(summary.scenario.faults, results);
   }
   const metrics::WriteTotals writes = results.sum_writes();
   const transport::Counters& counters = results.totals.counters;

@@ -11,7 +11,8 @@ std::optional<double> StepResult::get_slowdown() const {
   return static_cast<double>(slowest_time.count()) / static_cast<double>(ideal.duration.count());
 }
 
-void RunResults::add_step(metrics::ResultChunk chunk, std::size_t block_count) {
+void RunResults::add_step(metrics::ResultChunk chunk, const Scenario& scenario) {
+  const std::size_t block_count = scenario.traffic.size();
   StepResult step{.start_time = chunk.start_time,
                   .ideal = chunk.ideal,
                   .fault_free_ideal = chunk.fault_free_ideal.duration,
@@ -35,6 +36,7 @@ void RunResults::add_step(metrics::ResultChunk chunk, std::size_t block_count) {
     step.slowest_time = std::max(step.slowest_time, writes.slowest_time);
     step.failed_write_count += failed_count;
   }
+  fault_costs.merge(compute_fault_costs(scenario, chunk, step.failed_write_count != 0));
   constexpr std::size_t kDetailedStepCount = 4;
   StepDetail detail{chunk.step, chunk.placed_size, chunk.receiver_count, chunk.busiest_receivers,
                     chunk.goodput};
@@ -48,14 +50,28 @@ void RunResults::add_step(metrics::ResultChunk chunk, std::size_t block_count) {
   totals.merge(std::move(chunk.totals));
 }
 
-metrics::Histogram RunResults::collect_step_times() const {
-  metrics::Histogram times;
+std::vector<Picoseconds> RunResults::sort_step_times() const {
+  std::vector<Picoseconds> times;
   for (const StepResult& step : steps) {
     if (step.get_duration() != metrics::kUnset) {
-      times.add_value(step.get_duration());
+      times.push_back(step.get_duration());
     }
   }
+  std::ranges::sort(times);
   return times;
+}
+
+Picoseconds RunResults::compute_job_time() const {
+  Picoseconds time = metrics::kUnset;
+  for (const StepResult& step : steps) {
+    if (step.failed_write_count != 0) {
+      return kNever;
+    }
+    if (step.slowest_time != metrics::kUnset) {
+      time = step.start_time + step.slowest_time;
+    }
+  }
+  return time;
 }
 
 metrics::WriteTotals RunResults::sum_writes() const {

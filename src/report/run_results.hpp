@@ -6,6 +6,7 @@
 
 #include "analysis/metrics/critical_path.hpp"
 #include "analysis/metrics/result_chunk.hpp"
+#include "report/fault_costs.hpp"
 
 namespace spray::report {
 
@@ -51,6 +52,7 @@ struct StepDetail {
 struct RunResults {
   std::vector<StepResult> steps;
   metrics::Totals totals;
+  FaultCosts fault_costs;
   std::vector<Picoseconds> transfer_durations;  // By traffic block: the sum over the steps.
   std::vector<double> sender_payload_sizes;     // The same for the mean sender of the full groups.
   std::vector<StepDetail> first_steps;
@@ -58,10 +60,12 @@ struct RunResults {
   std::uint64_t write_row_count = 0;
 
   // Takes the merged chunk of all leaves, for the next step.
-  void add_step(metrics::ResultChunk chunk, std::size_t block_count);
+  void add_step(metrics::ResultChunk chunk, const Scenario& scenario);
 
-  // StepResult::get_duration of each step that had a write.
-  [[nodiscard]] metrics::Histogram collect_step_times() const;
+  // StepResult::get_duration of each step that had a write, in ascending order.
+  [[nodiscard]] std::vector<Picoseconds> sort_step_times() const;
+  // The last step's end. kNever if a step failed, and kUnset if none had a write.
+  [[nodiscard]] Picoseconds compute_job_time() const;
   // Over all traffic blocks.
   [[nodiscard]] metrics::WriteTotals sum_writes() const;
   // Over all ports, or those of one tier.
@@ -70,8 +74,8 @@ struct RunResults {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(steps, totals, transfer_durations, sender_payload_sizes, first_steps, slowest_step,
-            write_row_count);
+    archive(steps, totals, fault_costs, transfer_durations, sender_payload_sizes, first_steps,
+            slowest_step, write_row_count);
   }
 };
 

@@ -32,10 +32,12 @@ Json make_percentiles(const metrics::Histogram& histogram) {
 }
 
 Json make_step_times(const RunResults& results) {
-  const metrics::Histogram times = results.collect_step_times();
-  Json json = make_percentiles(times);
-  json["failed"] = times.get_unbounded_count();
-  return json;
+  const std::vector<Picoseconds> times = results.sort_step_times();
+  return {{"count", times.size()},
+          {"p50", make_time_json(get_percentile(times, 50))},
+          {"p99", make_time_json(get_percentile(times, 99))},
+          {"max", make_time_json(get_percentile(times, 100))},
+          {"failed", std::ranges::count(times, kNever)}};
 }
 
 Json make_writes(const metrics::WriteTotals& writes) {
@@ -171,9 +173,14 @@ Json make_fault_json(const RunSummary& summary, std::uint32_t fault_index) {
   const Fault& fault = summary.scenario.get_judged_faults()[fault_index];
   const metrics::FaultTotals& totals = summary.results.totals.faults.get_value(fault_index);
   const bool is_judged = totals.recovery.duration != metrics::kUnset;
+  const FaultCost& cost = summary.results.fault_costs.get_value(fault_index);
   return {{"description", describe_fault(fault)},
           {"start_ns", make_time_json(fault.start)},
           {"end_ns", make_time_json(fault.end)},
+          {"failed_steps", cost.failed_step_count},
+          {"delayed_steps", cost.delayed_step_count},
+          {"ideal_cost_ns", make_time_json(cost.failed_step_count == 0 ? cost.ideal_cost : kNever)},
+          {"repair_cost_ns", make_time_json(cost.repair_cost)},
           {"lost_packets", totals.lost_packets},
           {"last_loss_ns", make_time_json(totals.last_loss_time)},
           {"recovery_ns", make_time_json(totals.recovery.duration)},
@@ -190,22 +197,25 @@ Json make_totals_json(const RunSummary& summary) {
   Json writes = make_writes(results.sum_writes());
   writes["csv_share"] = metrics::compute_write_share(summary.scenario, summary.plan);
   writes["csv_rows"] = results.write_row_count;
-  return {{"format_version", kOutputFormatVersion},
-          {"status", kStatusNames.at(static_cast<std::size_t>(summary.status))},
-          {"seed", summary.scenario.seed},
-          {"digest", fmt::format("{:016x}", results.totals.digest)},
-          {"writes", writes},
-          {"step_ns", make_step_times(results)},
-          {"packets", make_packets(results)},
-          {"tiers", make_tiers(results)},
-          {"loss_repair_ns", make_percentiles(results.totals.loss_repair_times)},
-          {"paths", make_paths(results.totals)},
-          {"connections", connection_count},
-          {"connection_state_bytes",
-           connection_count == 0 ? Json()
-                                 : Json(static_cast<double>(results.totals.transport_memory_size) /
-                                        static_cast<double>(connection_count))},
-          {"promises", make_promises(summary)}};
+  return {
+      {"format_version", kOutputFormatVersion},
+      {"status", kStatusNames.at(static_cast<std::size_t>(summary.status))},
+      {"seed", summary.scenario.seed},
+      {"digest", fmt::format("{:016x}", results.totals.digest)},
+      {"writes", writes},
+      {"step_ns", make_step_times(results)},
+      {"job_ns", make_time_json(summary.status == RunStatus::kFinished ? results.compute_job_time()
+                                                                       : kNever)},
+      {"packets", make_packets(results)},
+      {"tiers", make_tiers(results)},
+      {"loss_repair_ns", make_percentiles(results.totals.loss_repair_times)},
+      {"paths", make_paths(results.totals)},
+      {"connections", connection_count},
+      {"connection_state_bytes",
+       connection_count == 0 ? Json()
+                             : Json(static_cast<double>(results.totals.transport_memory_size) /
+                                    static_cast<double>(connection_count))},
+      {"promises", make_promises(summary)}};
 }
 
 std::string format_summary_json(const RunSummary& summary) {

@@ -48,8 +48,12 @@ class FailedStepTest(CliTestCase):
 
         summary = self.read_summary("out")
         times = [step["slowest_ns"] for step in summary["steps"] if step["failed_writes"] == 0]
-        self.assertAlmostEqual(summary["step_ns"].pop("p50"), max(times), delta=max(times) / 256)
-        self.assertEqual(summary["step_ns"], {"count": 5, "failed": 2, "p99": None, "max": None})
+        self.assertEqual(
+            summary["step_ns"], {"count": 5, "failed": 2, "p50": max(times), "p99": None, "max": None}
+        )
+        self.assertIsNone(summary["job_ns"])
+        (fault,) = summary["faults"]
+        self.assertEqual([fault["failed_steps"], fault["ideal_cost_ns"]], [2, None])
         failed_block, healthy_block = summary["traffic"]
         self.assertEqual(
             [failed_block[key] for key in ("slowest_step", "slowest_ns", "duration_ns")],

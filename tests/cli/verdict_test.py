@@ -199,7 +199,7 @@ class VerdictTest(VerdictTestCase):
         for step in summary["steps"]:
             step["control_slowest_ns"] = None
         self.assertEqual(summary, expected_summary)
-        self.assertRegex(output, r"without the faults in all steps, which \w+ [\d.,]+ us")
+        self.assertRegex(output, r"without the faults, which \w+ [\d.,]+ us")
         self.assertCountEqual(
             [path.name for path in (self.directory / "out").iterdir()],
             [path.name for path in (self.directory / "last").iterdir()],

@@ -24,11 +24,6 @@ Picoseconds get_upper_bound(std::uint32_t index) {
 }  // namespace
 
 void Histogram::add_value(Picoseconds value) {
-  if (value == kNever) {
-    ++unbounded_count_;
-    ++total_count_;
-    return;
-  }
   add_to_bucket(get_bucket_index(static_cast<std::uint64_t>(value.count())), 1);
   maximum_ = std::max(maximum_, value);
 }
@@ -37,8 +32,6 @@ void Histogram::merge(const Histogram& other) {
   for (std::uint32_t offset = 0; offset < other.counts_.size(); ++offset) {
     add_to_bucket(other.first_index_ + offset, other.counts_[offset]);
   }
-  unbounded_count_ += other.unbounded_count_;
-  total_count_ += other.unbounded_count_;
   maximum_ = std::max(maximum_, other.maximum_);
 }
 
@@ -51,7 +44,7 @@ std::optional<Picoseconds> Histogram::get_percentile(std::uint32_t percent) cons
       return bucket.upper_bound;
     }
   }
-  return unbounded_count_ == 0 ? std::nullopt : std::optional(kNever);
+  return std::nullopt;
 }
 
 std::vector<Histogram::Bucket> Histogram::get_buckets() const {

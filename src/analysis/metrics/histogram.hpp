@@ -16,21 +16,20 @@ class Histogram {
     std::uint64_t count;
   };
 
-  // Requires `value` >= 0. kNever is a duration without an end, which sorts last.
+  // Requires `value` >= 0.
   void add_value(Picoseconds value);
   void merge(const Histogram& other);
 
   [[nodiscard]] std::uint64_t get_count() const { return total_count_; }
-  [[nodiscard]] std::uint64_t get_unbounded_count() const { return unbounded_count_; }
   // The upper bound of the bucket that holds the nearest-rank percentile; nothing if empty.
-  // `percent` = 100 gives the exact maximum. kNever if the value of that rank is.
+  // `percent` = 100 gives the exact maximum.
   [[nodiscard]] std::optional<Picoseconds> get_percentile(std::uint32_t percent) const;
-  // The non-empty buckets, in ascending order, without the values kNever.
+  // The non-empty buckets, in ascending order.
   [[nodiscard]] std::vector<Bucket> get_buckets() const;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(first_index_, total_count_, unbounded_count_, maximum_, counts_);
+    archive(first_index_, total_count_, maximum_, counts_);
   }
 
  private:
@@ -38,7 +37,6 @@ class Histogram {
 
   std::uint32_t first_index_ = 0;  // Bucket index of counts_[0].
   std::uint64_t total_count_ = 0;
-  std::uint64_t unbounded_count_ = 0;  // Of the values kNever, which total_count_ includes.
   Picoseconds maximum_{0};
   std::vector<std::uint64_t> counts_;
 };

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "analysis/metrics/dependency_bounds.hpp"
+#include "analysis/metrics/fault_cost.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -57,12 +58,21 @@ class LeafCalculator {
         direction_(direction),
         is_outgoing_(direction == EdgeDirection::kOutgoing) {}
 
+  // From now on merges into `delays` what `faults` add to the bound of each resource. Both must
+  // outlive the calculator.
+  void measure_faults(const StepFaults& faults, FaultDelayTable& delays) {
+    fault_recorder_.emplace(context_, *bounds_, faults, delays);
+  }
+
   // Takes the `writes` of `nic` in one block. Requires at least one.
   void add_segment(NicId nic, std::span<const PlannedWrite> writes, Picoseconds min_start) {
     const std::uint32_t traffic_block = writes.front().traffic_block;
     const TrafficBlock& config = context_.plan->get_config(traffic_block);
     Block& block = blocks_[traffic_block];
     make_demands(*bounds_, direction_, writes, min_start, demands_);
+    if (fault_recorder_) {
+      fault_recorder_->add_segment(nic, traffic_block, demands_);
+    }
     IdealBound bound;
     if (is_outgoing_ && config.round_count > 1) {
       bound = {bounds_->follow_ring(writes.front(), demands_.front().start).times.completion,
@@ -104,6 +114,9 @@ class LeafCalculator {
     if (segment_count_ > 1) {
       add_nic_bounds(nic, transfers_, port_demands_, Picoseconds{0}, shared_bound_);
     }
+    if (fault_recorder_) {
+      fault_recorder_->add_resource(get_ports(nic), port_demands_);
+    }
     discard_nic();
   }
 
@@ -124,6 +137,9 @@ class LeafCalculator {
       demands_.insert(demands_.end(), block.fabric_demands.begin(), block.fabric_demands.end());
     }
     shared_bound_.merge(compute_bound(links, demands_));
+    if (fault_recorder_) {
+      fault_recorder_->add_resource(links, demands_);
+    }
   }
 
   void merge_step_bound(StepBound& bound) const {
@@ -271,6 +287,7 @@ class LeafCalculator {
   std::map<std::uint32_t, Block> blocks_;
   IdealBound shared_bound_;
   std::vector<Demand> demands_;  // Of the current segment.
+  std::optional<FaultDelayRecorder> fault_recorder_;
   // Of the current NIC.
   std::uint32_t segment_count_ = 0;
   std::vector<Transfer> transfers_;
@@ -310,6 +327,9 @@ IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBound
     LeafCalculator fault_free(context, bounds.fault_free, direction);
     LeafCalculator faulty(context, faulty_bounds, direction);
     LeafCalculator measured(context, faulty_bounds, direction);  // From `first_posts` on.
+    if (has_faults) {
+      fault_free.measure_faults(faulty_bounds.get_faults(), result.fault_delays);
+    }
     for (const NicId nic : context.get_nics()) {
       for (const workload::TrafficPlan::Segment& segment : context.plan->get_segments(nic)) {
         context.plan->list_writes(bounds.interval.step, segment, direction, writes);

@@ -56,9 +56,9 @@ Picoseconds compute_unloaded_delivery_time(const Scenario& scenario, const Topol
 // and its ACK, with store-and-forward and the hardware's delays.
 Picoseconds compute_mean_round_trip(const Scenario& scenario, std::uint64_t size);
 
-// kNever if `time` is kNever.
+// kNever if either argument is.
 constexpr Picoseconds add_saturating(Picoseconds time, Picoseconds duration) {
-  return time == kNever ? kNever : time + duration;
+  return time == kNever || duration == kNever ? kNever : time + duration;
 }
 
 }  // namespace spray::metrics

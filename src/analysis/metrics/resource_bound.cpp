@@ -35,7 +35,7 @@ ResourceTimeline::ResourceTimeline(const Scenario& scenario, const Topology& top
       schedule_(&schedule),
       resource_(resource),
       faults_(scenario, topology, schedule, resource) {
-  std::ranges::copy_if(schedule.faults, std::back_inserter(delay_faults_),
+  std::ranges::copy_if(schedule.get_delay_candidates(), std::back_inserter(delay_faults_),
                        [](const Fault* fault) { return fault->kind == FaultKind::kDelay; });
 }
 

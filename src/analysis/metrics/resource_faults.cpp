@@ -51,12 +51,14 @@ double compute_lost_time(const Fault& fault, const StepFaults& schedule, LinkRat
   return share * static_cast<double>(duration.count());
 }
 
-FaultList select_port_faults(const Topology& topology, const FaultList& faults, NicId nic,
+FaultList select_port_faults(const Topology& topology, const StepFaults& schedule, NicId nic,
                              FaultDirection direction) {
   FaultList selection;
-  std::ranges::copy_if(faults, std::back_inserter(selection), [&](const Fault* fault) {
-    return get_covered_ports(*fault, topology, nic) != 0 && reduces_capacity(*fault, direction);
-  });
+  std::ranges::copy_if(schedule.get_port_candidates(topology, nic), std::back_inserter(selection),
+                       [&](const Fault* fault) {
+                         return get_covered_ports(*fault, topology, nic) != 0 &&
+                                reduces_capacity(*fault, direction);
+                       });
   return selection;
 }
 
@@ -72,6 +74,50 @@ Picoseconds sum_extra_delays(const Topology& topology, const FaultList& faults, 
 }
 
 }  // namespace
+
+void StepFaults::build_index(const Topology& topology) {
+  if (faults.empty()) {
+    return;
+  }
+  const std::uint32_t leaf_count = topology.get_leaf_count();
+  const std::uint32_t nics_per_host = topology.get_config().nics_per_host;
+  Index& lists = index.emplace(
+      Index{std::vector<FaultList>(leaf_count), std::vector<FaultList>(leaf_count), {}});
+  for (const Fault* fault : faults) {
+    const auto add_fault = [fault](FaultList& list) {
+      if (list.empty() || list.back() != fault) {
+        list.push_back(fault);
+      }
+    };
+    switch (fault->target) {
+      case FaultTarget::kNicLink:
+      case FaultTarget::kNic:
+        add_fault(lists.port_faults[topology.get_location(fault->nic).leaf]);
+        break;
+      case FaultTarget::kHost:
+        for (std::uint32_t offset = 0; offset < nics_per_host; ++offset) {
+          const NicId nic = fault->host * nics_per_host + offset;
+          add_fault(lists.port_faults[topology.get_location(nic).leaf]);
+        }
+        break;
+      case FaultTarget::kLeaf:
+        add_fault(lists.port_faults[fault->leaf]);
+        [[fallthrough]];
+      case FaultTarget::kFabricLink:
+        add_fault(lists.fabric_faults[fault->leaf]);
+        break;
+      case FaultTarget::kPlane:
+        std::ranges::for_each(lists.port_faults, add_fault);
+        [[fallthrough]];
+      case FaultTarget::kSpine:
+        std::ranges::for_each(lists.fabric_faults, add_fault);
+        break;
+    }
+    if (fault->kind == FaultKind::kDelay) {
+      add_fault(lists.delay_faults);
+    }
+  }
+}
 
 ResourceFaults::ResourceFaults(const Scenario& scenario, const Topology& topology,
                                const StepFaults& schedule, Resource resource)
@@ -104,7 +150,7 @@ void ResourceFaults::add_connection_faults(const StepFaults& schedule) {
   const FabricConfig& fabric = scenario_->fabric;
   const auto sum_lost_times = [&](NicId nic, FaultDirection direction) {
     std::array<double, kMaxPlaneCount> times{};
-    for (const Fault* fault : select_port_faults(*topology_, schedule.faults, nic, direction)) {
+    for (const Fault* fault : select_port_faults(*topology_, schedule, nic, direction)) {
       visit_planes(get_covered_ports(*fault, *topology_, nic), [&](std::uint32_t plane) {
         times[plane] += compute_lost_time(*fault, schedule, fabric.link_rate);
       });
@@ -132,7 +178,7 @@ void ResourceFaults::add_port_faults(const StepFaults& schedule, NicId nic,
                                      FaultDirection direction, Picoseconds start_lead,
                                      Picoseconds end_lead) {
   const HardwareConfig& hardware = scenario_->hardware;
-  const FaultList faults = select_port_faults(*topology_, schedule.faults, nic, direction);
+  const FaultList faults = select_port_faults(*topology_, schedule, nic, direction);
   for (const Fault* fault : faults) {
     const Picoseconds packet_duration = compute_max_overlap_duration(*scenario_, *fault, faults);
     // A packet that is on the wire when a link fails arrives.
@@ -147,7 +193,7 @@ void ResourceFaults::add_port_faults(const StepFaults& schedule, NicId nic,
       start_offset = -scenario_->fabric.link_delay - hardware.nic_latency.min;
       end_offset = -scenario_->fabric.link_delay - hardware.nic_link_delay_spread -
                    hardware.nic_latency.max - packet_duration -
-                   sum_extra_delays(*topology_, schedule.faults, nic);
+                   sum_extra_delays(*topology_, schedule.get_port_candidates(*topology_, nic), nic);
     }
     if (!interrupts_traffic(*fault, schedule)) {
       start_offset = std::min(start_offset, {});
@@ -158,9 +204,11 @@ void ResourceFaults::add_port_faults(const StepFaults& schedule, NicId nic,
 
 void ResourceFaults::add_leaf_faults(const StepFaults& schedule, FaultDirection direction) {
   FaultList faults;
-  std::ranges::copy_if(schedule.faults, std::back_inserter(faults), [&](const Fault* fault) {
-    return covers_fabric_links(*fault, resource_.index) && reduces_capacity(*fault, direction);
-  });
+  std::ranges::copy_if(schedule.get_fabric_candidates(resource_.index), std::back_inserter(faults),
+                       [&](const Fault* fault) {
+                         return covers_fabric_links(*fault, resource_.index) &&
+                                reduces_capacity(*fault, direction);
+                       });
   for (const Fault* fault : faults) {
     add_fault(*fault, direction,
               interrupts_traffic(*fault, schedule)

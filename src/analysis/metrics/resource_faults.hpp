@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "analysis/metrics/capacity.hpp"
@@ -17,10 +18,33 @@ struct Resource {
 
 // The faults of one step.
 struct StepFaults {
+  // Lets a resource find its faults without a scan of all. Each list has the order of `faults`.
+  struct Index {
+    std::vector<FaultList> port_faults;    // By leaf index: those that cover a port of its NICs.
+    std::vector<FaultList> fabric_faults;  // By leaf index: those that cover one of its uplinks.
+    FaultList delay_faults;
+  };
+
   FaultList faults;
   Picoseconds step_start{0};
   // From here on a flap counts as repaired, which bounds the work for a resource that stays down.
   Picoseconds horizon = kNever;
+  std::optional<Index> index{};
+
+  // Call after the last change of `faults`, if they serve many resources.
+  void build_index(const Topology& topology);
+
+  // These return a superset of the faults that cover a port of `nic` or an uplink of `leaf`, and
+  // of the `delay` faults.
+  [[nodiscard]] const FaultList& get_port_candidates(const Topology& topology, NicId nic) const {
+    return index ? index->port_faults[topology.get_location(nic).leaf] : faults;
+  }
+  [[nodiscard]] const FaultList& get_fabric_candidates(std::uint32_t leaf) const {
+    return index ? index->fabric_faults[leaf] : faults;
+  }
+  [[nodiscard]] const FaultList& get_delay_candidates() const {
+    return index ? index->delay_faults : faults;
+  }
 };
 
 // The faults that lower the capacity of one resource. Each is shortened to the time in which no

@@ -179,6 +179,7 @@ void ResultChunk::merge(ResultChunk&& other) {
   leaf_count += other.leaf_count;
   ideal.merge(other.ideal);
   fault_free_ideal.merge(other.fault_free_ideal);
+  fault_delays.merge(other.fault_delays);
   block_ideals.merge(other.block_ideals);
   transfer_times.merge(std::move(other.transfer_times));
   totals.merge(std::move(other.totals));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "analysis/metrics/chain_record.hpp"
+#include "analysis/metrics/fault_delays.hpp"
 #include "analysis/metrics/histogram.hpp"
 #include "analysis/metrics/keyed_table.hpp"
 #include "analysis/metrics/link_id.hpp"
@@ -347,6 +348,7 @@ struct ResultChunk {
   Picoseconds start_time{0};
   IdealBound ideal;
   IdealBound fault_free_ideal;
+  FaultDelayTable fault_delays;
   KeyedTable<std::uint32_t, BlockIdeal> block_ideals;
   KeyedTable<std::uint32_t, TransferTime> transfer_times;  // By traffic block.
   Totals totals;
@@ -363,8 +365,9 @@ struct ResultChunk {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(step, leaf_count, start_time, ideal, fault_free_ideal, block_ideals, transfer_times,
-            totals, placed_size, receiver_count, busiest_receivers, goodput, open_goodput, rows);
+    archive(step, leaf_count, start_time, ideal, fault_free_ideal, fault_delays, block_ideals,
+            transfer_times, totals, placed_size, receiver_count, busiest_receivers, goodput,
+            open_goodput, rows);
   }
 };
 

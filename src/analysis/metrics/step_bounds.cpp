@@ -17,10 +17,12 @@ StepBounds::StepBounds(const Scenario& scenario, const Topology& topology,
       step_(step),
       faults_(std::move(faults)),
       ready_times_(scenario.traffic.size()),
-      trigger_times_(scenario.traffic.size()) {}
+      trigger_times_(scenario.traffic.size()) {
+  faults_.build_index(topology);
+}
 
 bool StepBounds::has_port_fault(NicId nic) const {
-  return std::ranges::any_of(faults_.faults, [&](const Fault* fault) {
+  return std::ranges::any_of(faults_.get_port_candidates(*topology_, nic), [&](const Fault* fault) {
     return fault->target != FaultTarget::kPlane && get_covered_ports(*fault, *topology_, nic) != 0;
   });
 }

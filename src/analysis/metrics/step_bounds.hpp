@@ -27,6 +27,7 @@ class StepBounds {
   [[nodiscard]] const Scenario& get_scenario() const { return *scenario_; }
   [[nodiscard]] const workload::TrafficPlan& get_plan() const { return *plan_; }
   [[nodiscard]] std::uint32_t get_step() const { return step_; }
+  [[nodiscard]] const StepFaults& get_faults() const { return faults_; }
   [[nodiscard]] bool has_faults() const { return !faults_.faults.empty(); }
   // Whether a fault covers a port of `nic`, other than one of a whole plane.
   [[nodiscard]] bool has_port_fault(NicId nic) const;

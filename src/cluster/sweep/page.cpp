@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "report/derived_metrics.hpp"
 #include "report/html_report.hpp"
 #include "report/summary_json.hpp"
 
@@ -40,7 +41,8 @@ Json make_step_statistics(const std::vector<Picoseconds>& times, double ideal_se
                   {"min", make_time_json(times.front())},
                   {"max", make_time_json(times.back())}};
   for (const std::size_t percent : {25, 50, 75, 90, 99}) {
-    statistics["p" + std::to_string(percent)] = make_time_json(get_percentile(times, percent));
+    statistics["p" + std::to_string(percent)] =
+        make_time_json(report::get_percentile(times, percent));
   }
   return statistics;
 }

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.hpp"
+#include "report/derived_metrics.hpp"
 #include "report/summary_json.hpp"
 #include "store/names.hpp"
 
@@ -70,7 +71,7 @@ std::optional<RunResult> read_run_result(const AnchoredPath& run_directory) {
     // Up to release 0.3.0, step_ns gave failed steps a time.
     result.p99_step_time = result.failed_step_count == 0 || summary.at("step_ns").contains("failed")
                                ? parse_time(summary.at("step_ns").at("p99"))
-                               : get_percentile(result.step_times, 99);
+                               : report::get_percentile(result.step_times, 99);
   }
   return result;
 }

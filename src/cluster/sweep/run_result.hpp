@@ -30,11 +30,6 @@ struct RunResult {
   std::string version;  // Of the release that computed the run.
 };
 
-// The nearest-rank percentile of `times`, which is sorted and not empty.
-inline Picoseconds get_percentile(const std::vector<Picoseconds>& times, std::size_t percent) {
-  return times[(times.size() * percent - 1) / 100];
-}
-
 // Reads summary.json, of any release. Returns nothing unless it describes a finished run.
 std::optional<RunResult> read_run_result(const AnchoredPath& run_directory);
 

@@ -70,14 +70,15 @@ Row summarize_runs(std::span<const SweepRun> runs) {
   }
   // The median is by nearest rank, as are the percentiles of the page and of summary.json.
   std::sort(slowest_times.begin(), slowest_times.end());
-  return {
-      fmt::format("{} of {}", finished_count, runs.size()),
-      slowest_times.empty() ? "-" : report::format_outcome_time(get_percentile(slowest_times, 50)),
-      slowest_times.empty() ? "-" : report::format_outcome_time(slowest_times.back()),
-      failed_write_count == 0 && max_slowdown ? fmt::format("{:.3f}", *max_slowdown) : "-",
-      fmt::format("{:.2f}%", 100 * max_retransmitted_share),
-      report::format_count(max_lost_count),
-      report::format_count(failed_write_count)};
+  return {fmt::format("{} of {}", finished_count, runs.size()),
+          slowest_times.empty()
+              ? "-"
+              : report::format_outcome_time(report::get_percentile(slowest_times, 50)),
+          slowest_times.empty() ? "-" : report::format_outcome_time(slowest_times.back()),
+          failed_write_count == 0 && max_slowdown ? fmt::format("{:.3f}", *max_slowdown) : "-",
+          fmt::format("{:.2f}%", 100 * max_retransmitted_share),
+          report::format_count(max_lost_count),
+          report::format_count(failed_write_count)};
 }
 
 }  // namespace

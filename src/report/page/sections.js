@@ -328,6 +328,12 @@ function showTraffic() {
   );
 }
 
+function formatFaultSteps(fault) {
+  return fault.failed_steps > 0
+    ? createElement("b.broken", `${formatNumber(fault.failed_steps)} failed`)
+    : formatNumber(fault.delayed_steps || null);
+}
+
 function showFaults() {
   const repair = data.loss_repair_ns;
   setContent(
@@ -338,8 +344,10 @@ function showFaults() {
         ["Fault", (fault) => `${fault.index}: ${fault.description}`, true],
         ["From", (fault) => formatTime(fault.start_ns)],
         ["Until", (fault) => formatTime(fault.end_ns)],
+        ["In steps", formatFaultSteps],
+        ["Ideal cost", (fault) => formatTime(fault.ideal_cost_ns)],
+        ["Repair cost", (fault) => formatTime(fault.repair_cost_ns)],
         ["Lost packets", (fault) => formatNumber(fault.lost_packets)],
-        ["Last loss", (fault) => formatTime(fault.last_loss_ns)],
         ["Recovery", (fault) => formatTime(fault.recovery_ns)],
         ["Worst NIC", (fault) => fault.worst_nic ?? ABSENT],
         ["Until the next fault", (fault) => formatTime(fault.isolated_recovery_ns)],
@@ -348,7 +356,14 @@ function showFaults() {
       ],
       "The scenario has no fault.",
     ),
-    describeOmission(data.faults.length, setup.fault_count, "faults that lost most packets"),
+    describeOmission(data.faults.length, setup.fault_count, "faults that cost most"),
+    data.faults.length === 0
+      ? ""
+      : createNote(
+          "The costliest first. The ideal cost is what a fault adds to the steps' ideal times. The " +
+            "repair cost is their further wait for a last packet that it destroyed. Indirect " +
+            "effects are in neither; spray run --control measures the whole cost.",
+        ),
     repair.count === 0
       ? ""
       : createNote(
