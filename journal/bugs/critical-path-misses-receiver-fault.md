@@ -8,4 +8,4 @@
 - **A regression of that fix.** A second independent test found 120 us charged to a receiver whose fault cost 2 us. The bound of the ends ignores the uplinks, and bytes that arrived before a late sender started.
   Faults now get at most the step's time beyond its fault-free ideal, which covers both (`ChargesNoFaultForTheTimeThatTheUplinksNeed`). The latest waits on the path are charged first.
 - **And of that limit.** A third test found an outage shown as queueing, because an unrelated block set the ideal time. The limit no longer applies to a write's own connection or its last packet (`ChargesAnOutageBesideALongBlock`).
-  It still hides a fault that only slows a whole port in that situation: `KnownIssueCriticalPathTest`. That needs a fault-free ideal time of the path's blocks alone, which no leaf computes.
+  It still hid a fault that only slows a whole port in that situation, until the limit also took [the last block's own bounds](../unattributed-time.md).

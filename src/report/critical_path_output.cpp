@@ -29,6 +29,7 @@ constexpr std::array kPathParts{
     PathPart{"wire_ns", "bytes on the wire", &PathTimes::wire},
     PathPart{"latency_ns", "path latency", &PathTimes::latency},
     PathPart{"queueing_ns", "queueing", &PathTimes::queueing},
+    PathPart{"unattributed_ns", "unattributed", &PathTimes::unattributed},
     PathPart{"fault_ns", "faults", &PathTimes::faults}};
 
 Picoseconds sum_part(std::span<const metrics::PathBlock> blocks, const PathPart& part) {

@@ -24,7 +24,8 @@ using transport::PacketKind;
 using Journey = std::vector<const HopEvent*>;
 
 constexpr std::array kHopNames{"NIC port", "leaf uplink", "spine port", "leaf downlink"};
-constexpr std::array kOutcomeNames{"delivered", "corrupted", "trimmed", "dropped", "lost"};
+constexpr std::array kOutcomeNames{"delivered", "duplicated", "corrupted",
+                                   "trimmed",   "dropped",    "lost"};
 
 // The connection's counters and instants are process 1; plane p is process 2 + p.
 constexpr std::uint32_t kConnectionProcess = 1;
@@ -41,12 +42,42 @@ bool is_trimmed(const HopEvent& event) {
   return is_data(event) && (event.member.marks & transport::PacketMarks::kTrimmed) != 0;
 }
 
-// What `event.outcome` applies to. After a trim, only the header is left.
-std::string_view get_packet_class_name(const HopEvent& event) {
+// What is left of a packet. The copies of a duplicated one can differ in it.
+enum class Content : std::uint8_t { kData, kCorruptData, kHeader, kControl };
+constexpr std::array kContentNames{"data", "corrupt data", "header", "control"};
+
+Content get_earlier_content(const HopEvent& event) {
   if (!is_data(event)) {
-    return "control";
+    return Content::kControl;
   }
-  return is_trimmed(event) && event.outcome != HopOutcome::kTrimmed ? "header" : "data";
+  if (is_trimmed(event) && event.outcome != HopOutcome::kTrimmed) {
+    return Content::kHeader;
+  }
+  return event.has_intact_data ? Content::kData : Content::kCorruptData;
+}
+
+Content get_later_content(const HopEvent& event) {
+  const Content content = is_trimmed(event) ? Content::kHeader : get_earlier_content(event);
+  return content == Content::kData && event.outcome == HopOutcome::kCorrupted
+             ? Content::kCorruptData
+             : content;
+}
+
+// What `event.outcome` applies to. summary.json counts exactly the events of "data": a full buffer
+// takes corrupt data for data, whereas a fault cannot destroy it again.
+std::string_view get_packet_class_name(const HopEvent& event) {
+  const Content content = get_earlier_content(event);
+  const bool is_buffer_full =
+      event.outcome == HopOutcome::kTrimmed || event.outcome == HopOutcome::kDropped;
+  return content == Content::kCorruptData && is_buffer_full
+             ? "data"
+             : kContentNames.at(static_cast<std::size_t>(content));
+}
+
+std::string format_packet_arguments(const HopEvent& event) {
+  return fmt::format(R"("sequence":{},"label":{},"plane":{})",
+                     event.header.sequence + (is_data(event) ? event.member.index : 0U),
+                     event.header.label, event.link.plane);
 }
 
 std::uint64_t get_data_key(const HopEvent& event) {
@@ -76,36 +107,69 @@ auto get_identity(const HopEvent& event) {
 
 // `events` must be sorted by time, with a trim before the fate of its header.
 std::vector<Journey> join_journeys(const std::vector<HopEvent>& events) {
-  using Continuation = std::pair<Picoseconds, decltype(get_identity(events.front()))>;
+  using Continuation = std::tuple<Picoseconds, decltype(get_identity(events.front())), Content>;
   std::vector<Journey> journeys;
-  std::map<Continuation, std::size_t> open_journeys;
+  std::multimap<Continuation, std::size_t> open_journeys;
   for (const HopEvent& event : events) {
-    const auto entry = open_journeys.extract({event.enqueue_time, get_identity(event)});
-    const std::size_t index = entry ? entry.mapped() : journeys.size();
-    (entry ? journeys[index] : journeys.emplace_back()).push_back(&event);
+    const auto identity = get_identity(event);
+    std::size_t index = journeys.size();
+    if (const auto [entry, end] =
+            open_journeys.equal_range({event.enqueue_time, identity, get_earlier_content(event)});
+        entry != end && event.outcome != HopOutcome::kDuplicated) {
+      index = open_journeys.extract(entry).mapped();
+    } else {
+      journeys.emplace_back();
+    }
+    journeys[index].push_back(&event);
     if (event.outcome == HopOutcome::kTrimmed) {
-      open_journeys[{event.enqueue_time, get_identity(event)}] = index;
+      open_journeys.insert({{event.enqueue_time, identity, Content::kHeader}, index});
     } else if (event.arrival_time != kNever && event.link.hop != Hop::kLeafToNic) {
-      open_journeys[{event.arrival_time, get_identity(event)}] = index;
+      open_journeys.insert({{event.arrival_time, identity, get_later_content(event)}, index});
     }
   }
   return journeys;
 }
 
-// The event in which a host discards the packet of `last_hop`, or null. `discards` must be sorted
-// by identity, then by time.
-const HopEvent* find_discard(const std::vector<HopEvent>& discards, const HopEvent& last_hop) {
-  if (last_hop.link.hop != Hop::kLeafToNic) {
-    return nullptr;
-  }
-  for (const HopEvent& discard :
-       std::ranges::equal_range(discards, get_identity(last_hop), {}, get_identity)) {
-    if (discard.enqueue_time <= last_hop.arrival_time &&
-        last_hop.arrival_time <= discard.start_time) {
-      return &discard;
+// Whether the destination's host discards the packet of each journey. `discards` must be sorted by
+// time. Copies of one packet can fit the same discard, which then goes to the earlier one.
+std::vector<bool> match_discards(const std::vector<Journey>& journeys,
+                                 const std::vector<HopEvent>& discards) {
+  std::multimap<std::tuple<decltype(get_identity(discards.front())), Content, Picoseconds>,
+                std::size_t>
+      arrivals;
+  for (std::size_t index = 0; !discards.empty() && index < journeys.size(); ++index) {
+    if (const HopEvent& last = *journeys[index].back(); last.link.hop == Hop::kLeafToNic) {
+      arrivals.insert({{get_identity(last), get_later_content(last), last.arrival_time}, index});
     }
   }
-  return nullptr;
+  std::vector<bool> is_discarded(journeys.size());
+  for (const HopEvent& discard : discards) {
+    const auto make_key = [&](Picoseconds time) {
+      return std::tuple(get_identity(discard), get_earlier_content(discard), time);
+    };
+    if (const auto arrival = arrivals.lower_bound(make_key(discard.enqueue_time));
+        arrival != arrivals.end() && arrival->first <= make_key(discard.start_time)) {
+      is_discarded[arrivals.extract(arrival).mapped()] = true;
+    }
+  }
+  return is_discarded;
+}
+
+// The last event that summary.json counts, or for other packets than data the worst.
+HopOutcome find_fate(const Journey& journey, bool is_discarded) {
+  const Content content = get_later_content(*journey.back());
+  if (content == Content::kHeader) {
+    return HopOutcome::kTrimmed;
+  }
+  const HopOutcome last_outcome = is_discarded ? HopOutcome::kLost : journey.back()->outcome;
+  if (last_outcome == HopOutcome::kDropped ||
+      (last_outcome == HopOutcome::kLost && content != Content::kCorruptData)) {
+    return last_outcome;
+  }
+  const bool is_corrupt =
+      content == Content::kCorruptData ||
+      std::ranges::count(journey, HopOutcome::kCorrupted, &HopEvent::outcome) != 0;
+  return is_corrupt ? HopOutcome::kCorrupted : HopOutcome::kSent;
 }
 
 Picoseconds get_exit_time(const HopEvent& event) {
@@ -131,26 +195,22 @@ class TraceFormatter {
     add_name("thread_name", {kConnectionProcess, kConnectionProcess}, "trims, losses and repeats");
   }
 
-  // `discard` is null unless the destination's host has discarded the packet.
-  void add_journey(const Journey& journey, const HopEvent* discard) {
+  // `is_discarded`: by the destination's host.
+  void add_journey(const Journey& journey, bool is_discarded) {
     const HopEvent& first = *journey.front();
     const Picoseconds end_time = get_exit_time(*journey.back());
     const Track track = allocate_lane(first, end_time);
     const std::string_view name = classify_journey(first);
 
-    HopOutcome fate = discard == nullptr ? HopOutcome::kSent : HopOutcome::kLost;
-    std::string arguments =
-        fmt::format(R"("sequence":{},"label":{},"plane":{})",
-                    first.header.sequence + (is_data(first) ? first.member.index : 0U),
-                    first.header.label, first.link.plane);
+    const HopOutcome fate = find_fate(journey, is_discarded);
+    std::string arguments = format_packet_arguments(first);
+    if (first.outcome == HopOutcome::kDuplicated) {
+      arguments += R"(,"duplicate":true)";
+    }
     for (const HopEvent* event : journey) {
-      fate = std::max(fate, event->outcome);
       if (event->link.hop == Hop::kLeafToSpine && event->outcome != HopOutcome::kTrimmed) {
         arguments += fmt::format(R"(,"spine":{})", event->link.peer);
       }
-    }
-    if (is_trimmed(*journey.back())) {
-      fate = HopOutcome::kTrimmed;
     }
     const char* fate_name = kOutcomeNames.at(static_cast<std::size_t>(fate));
     const bool is_marked = (journey.back()->member.marks & transport::PacketMarks::kEcn) != 0;
@@ -165,10 +225,11 @@ class TraceFormatter {
     for (const HopEvent* event : journey) {
       add_hop(track, *event, arguments);
     }
-    if (discard != nullptr) {
-      add_instant(fmt::format("{} lost at the host", get_packet_class_name(*journey.back())),
-                  discard->start_time, arguments);
-    }
+  }
+
+  void add_discard(const HopEvent& discard) {
+    add_instant(fmt::format("{} lost at the host", get_packet_class_name(discard)),
+                discard.start_time, format_packet_arguments(discard));
   }
 
   [[nodiscard]] std::string format_document() const {
@@ -187,6 +248,9 @@ class TraceFormatter {
   std::string_view classify_journey(const HopEvent& first) {
     if (!is_data(first)) {
       return get_control_name(first.header.kind);
+    }
+    if (first.outcome == HopOutcome::kDuplicated) {
+      return get_packet_class_name(first);
     }
     const bool is_new = sent_packets_.insert(get_data_key(first)).second;
     if (first.link.hop != Hop::kNicToLeaf) {
@@ -234,6 +298,9 @@ class TraceFormatter {
     add_slice(track, hop_name, event.start_time, get_exit_time(event),
               fmt::format(R"("leaf":{},"{}":{})", event.link.leaf,
                           fabric::is_nic_hop(event.link.hop) ? "nic" : "spine", event.link.peer));
+    if (event.outcome == HopOutcome::kDuplicated) {
+      return;
+    }
     if (is_data(event) && (event.member.marks & transport::PacketMarks::kTrimmed) == 0) {
       add_counter(fmt::format("queueing at {}", hop_name), event.enqueue_time, "ns",
                   static_cast<double>(get_nanoseconds(event.start_time - event.enqueue_time)));
@@ -305,17 +372,23 @@ void PacketTrace::add_event(const HopEvent& event) {
 std::string PacketTrace::format_json() {
   const auto get_order = [](const HopEvent& event) {
     return std::tuple(event.enqueue_time, event.link.hop, event.outcome != HopOutcome::kTrimmed,
-                      event.start_time, get_identity(event), event.outcome);
+                      event.start_time, get_identity(event), event.outcome, event.has_intact_data,
+                      event.member.marks, event.arrival_time);
   };
   std::sort(events_.begin(), events_.end(), [&](const HopEvent& left, const HopEvent& right) {
     return get_order(left) < get_order(right);
   });
   std::ranges::sort(discards_, {}, [](const HopEvent& event) {
-    return std::pair(get_identity(event), event.start_time);
+    return std::tuple(event.start_time, get_identity(event), get_earlier_content(event));
   });
   TraceFormatter formatter(selection_, earlier_packets_);
-  for (const Journey& journey : join_journeys(events_)) {
-    formatter.add_journey(journey, find_discard(discards_, *journey.back()));
+  const std::vector<Journey> journeys = join_journeys(events_);
+  const std::vector<bool> is_discarded = match_discards(journeys, discards_);
+  for (std::size_t index = 0; index < journeys.size(); ++index) {
+    formatter.add_journey(journeys[index], is_discarded[index]);
+  }
+  for (const HopEvent& discard : discards_) {
+    formatter.add_discard(discard);
   }
   return formatter.format_document();
 }

@@ -1,7 +1,6 @@
 """Tests of `spray trace`."""
 
 import json
-import unittest
 from collections import Counter, defaultdict
 from typing import Any
 
@@ -134,8 +133,7 @@ class TraceTest(TraceTestCase):
         self.assertEqual(self.read_file("kept.json"), "text")
 
 
-class KnownIssueTraceFateTest(TraceTestCase):
-    @unittest.expectedFailure
+class TraceFateTest(TraceTestCase):
     def test_duplicated_packets_have_the_trim_count_of_the_summary(self) -> None:
         fault = '{target="plane", plane=0, kind="duplicate", probability=0.2}'
         options = (f"--set=fault=[{SLOW_RECEIVER}, {fault}]", SMALL_BUFFER)
@@ -145,3 +143,28 @@ class KnownIssueTraceFateTest(TraceTestCase):
 
         expected_count = self.read_summary("last")["packets"]["trimmed"]
         self.assertEqual(names["data (trimmed)"] + names["repeat (trimmed)"], expected_count)
+
+    def test_each_mark_of_data_is_one_count_of_the_summary(self) -> None:
+        faults = [
+            SLOW_RECEIVER,
+            '{target="plane", plane=0, kind="duplicate", probability=0.2}',
+            '{target="plane", plane=0, kind="corrupt", probability=0.1}',
+            '{target="plane", plane=0, kind="drop", probability=0.05}',
+            '{target="host", host=7, kind="pause", at="20us", duration="100us"}',
+        ]
+        for option in ("hardware.preset=typical", "fabric.trimming=false"):
+            options = (f"--set=fault=[{', '.join(faults)}]", SMALL_BUFFER, f"--set={option}")
+            self.compute_digest("lossy.toml", *options)
+            counts = self.read_summary("last")["packets"]
+
+            events = self.record_events(*options)
+
+            marks = Counter(event["name"].split(" at ")[0] for event in events if event["ph"] == "i")
+            loss_count = marks["data lost"] + marks["data corrupted"]
+            self.assertEqual(marks["data trimmed"], counts["trimmed"])
+            self.assertEqual(loss_count, counts["dropped_by_faults"])
+            self.assertEqual(loss_count + marks["data dropped"], counts["dropped"])
+            self.assertGreater(marks["corrupt data lost"], 0)
+            names = Counter(event["name"] for event in events)
+            self.assertEqual(names["data (lost)"] + names["repeat (lost)"], marks["data lost"])
+            self.assertNotIn("data, joined in flight", names)

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "analysis/metrics/chain_recorder.hpp"
 #include "fuzz/scenario_generator.hpp"
@@ -33,9 +32,10 @@ RunResults run_traffic(const std::string& text) {
 Picoseconds sum_path_times(const metrics::CriticalPath& path) {
   Picoseconds sum{0};
   for (const metrics::PathBlock& block : path.blocks) {
-    const auto& [start_delay, compute, posting, wire, latency, queueing, faults] = block.times;
+    const auto& [start_delay, compute, posting, wire, latency, queueing, faults, unattributed] =
+        block.times;
     for (const Picoseconds time :
-         {start_delay, compute, posting, wire, latency, queueing, faults}) {
+         {start_delay, compute, posting, wire, latency, queueing, faults, unattributed}) {
       EXPECT_GE(time, 0ns);
       sum += time;
     }
@@ -159,13 +159,27 @@ TEST(CriticalPathTest, ChargesAnOutageBesideALongBlock) {
   EXPECT_GT(times.faults, 900us);
 }
 
-TEST(KnownIssueCriticalPathTest, ChargesASlowPortBesideALongBlock) {
+TEST(CriticalPathTest, ChargesASlowPortBesideALongBlock) {
   const PathTimes times = run_beside_long_block(
       "{ name = 'first', pattern = 'ring', hosts = '2-9', size = 1 }, "
       "{ after = 'first', pattern = 'all-to-all', hosts = '2-9', size = '1500kB' }",
       "kind = 'degrade', rate = '10Gbps'");
-  ASSERT_GT(times.faults + times.queueing, 900us);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(times.faults, times.queueing), "times.queueing");
+  EXPECT_GT(times.faults, 900us);
+  EXPECT_LT(times.queueing, 10us);
+}
+
+TEST(CriticalPathTest, LeavesTheWaitForALostAcknowledgementUnattributed) {
+  const std::string traffic = R"(traffic = [
+    { name = "first", pattern = "ring", hosts = "0-1", size = 64, wrap = false },
+    { after = "first", pattern = "ring", hosts = "0-1", size = 64, wrap = false }]
+    fault = [{ target = "nic", kind = "down", direction = "down", silent = true, duration = "200us", )";
+  const PathTimes times =
+      run_traffic(traffic + "nic = 0 }]").steps.at(0).critical_path.blocks.at(0).times;
+  EXPECT_GT(times.unattributed, 190us);
+  EXPECT_EQ(times.queueing, 0ns);
+
+  const StepResult unaffected_step = run_traffic(traffic + "nic = 3 }]").steps.at(0);
+  EXPECT_EQ(unaffected_step.critical_path.blocks.at(0).times.unattributed, 0ns);
 }
 
 TEST(CriticalPathTest, AccountsForTheWholeStepInRandomScenarios) {

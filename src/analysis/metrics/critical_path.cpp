@@ -35,7 +35,10 @@ class PathTracer {
 
   CriticalPath trace_path(const WriteRecord& last) && {
     faults_ = select_faults(scenario_->faults, chunk_->start_time, last.completion_time);
-    fault_budget_ = last.completion_time - chunk_->start_time - chunk_->fault_free_ideal.duration;
+    const ChainIdeal& chain = chunk_->chain_ideals.get_value(last.traffic_block);
+    fault_budget_ =
+        std::max(last.completion_time - chunk_->start_time - chunk_->fault_free_ideal.duration,
+                 chain.end_time - chain.fault_free_end_time);
     const PlannedWrite write =
         plan_->get_incoming_write(last.step, last.destination, last.incoming_index);
     std::optional<WriteEvent> event = index_.find_event(write, /*is_completion=*/true)
@@ -49,6 +52,13 @@ class PathTracer {
                                                                /*is_completion=*/true});
     while (event.has_value()) {
       event = add_write(*event);
+    }
+    // Faults cannot have cost more than the budget, so the rest is queueing after all.
+    fault_budget_ = std::max(fault_budget_, {});
+    for (PathBlock& block : path_.blocks) {
+      const Picoseconds doubtful_time = take_duration(fault_budget_, block.times.unattributed);
+      block.times.queueing +=
+          std::exchange(block.times.unattributed, doubtful_time) - doubtful_time;
     }
     std::ranges::reverse(path_.blocks);
     for (const auto& [fault_index, duration] : fault_durations_) {
@@ -145,7 +155,8 @@ class PathTracer {
     const FaultDelay& delay = event.record.fault_delay;
     add_fault_time(delay.fault_index, delay.duration, remaining);
     times.posting += take_duration(remaining, event.record.post_time - release_time);
-    times.queueing += remaining;
+    // A fault on the write's paths also acts indirectly, as by a lost ACK or a lower grant.
+    (faults.empty() ? times.queueing : times.unattributed) += remaining;
   }
 
   // Moves up to `limit` from `remaining` to the fault.
@@ -211,8 +222,9 @@ class PathTracer {
   const ResultChunk* chunk_;
   ChainIndex index_;
   FaultList faults_;  // Of the step, by start time.
-  // What the step took beyond its fault-free ideal time, less the charges so far. It limits those
-  // for the other bytes of a write's ends, which may have arrived earlier or waited elsewhere.
+  // What the step took beyond its fault-free ideal time, or what faults add to the bound of its
+  // last block if that is more, less the charges so far. It limits those for the other bytes of a
+  // write's ends, which may have arrived earlier or waited elsewhere.
   Picoseconds fault_budget_{0};
   CriticalPath path_;
   std::map<std::uint64_t, Picoseconds> fault_durations_;

@@ -20,6 +20,7 @@ struct PathTimes {
   Picoseconds latency{0};
   Picoseconds queueing{0};
   Picoseconds faults{0};
+  Picoseconds unattributed{0};  // Queueing or a fault's effect; the records do not decide.
 };
 
 // The part of the path in one traffic block.

@@ -159,6 +159,15 @@ class LeafCalculator {
     }
   }
 
+  // `faulty` has had the same writes as this calculator, which has no faults.
+  void merge_chain_ideals(const LeafCalculator& faulty,
+                          KeyedTable<std::uint32_t, ChainIdeal>& ideals) const {
+    for (const auto& [traffic_block, block] : blocks_) {
+      ideals[traffic_block].merge(
+          {faulty.blocks_.at(traffic_block).bound.duration, block.bound.duration});
+    }
+  }
+
  private:
   // One write of the current NIC.
   struct Transfer {
@@ -356,6 +365,7 @@ IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBound
     faulty.finish_leaf();
     (has_faults ? fault_free : faulty).merge_step_bound(fault_free_bound);
     faulty.merge_step_bound(faulty_bound);
+    fault_free.merge_chain_ideals(faulty, result.chains);
     faulty.merge_block_ideals(/*has_predecessors=*/false, result.blocks);
     measured.merge_block_ideals(/*has_predecessors=*/true, result.blocks);
   }

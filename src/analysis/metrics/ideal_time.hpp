@@ -62,12 +62,14 @@ struct IdealBounds {
   IdealBound with_faults;
   IdealBound fault_free;
   KeyedTable<std::uint32_t, BlockIdeal> blocks;  // With faults.
+  KeyedTable<std::uint32_t, ChainIdeal> chains;
   FaultDelayTable fault_delays;
 
   void merge(const IdealBounds& other) {
     with_faults.merge(other.with_faults);
     fault_free.merge(other.fault_free);
     blocks.merge(other.blocks);
+    chains.merge(other.chains);
     fault_delays.merge(other.fault_delays);
   }
 };

@@ -63,6 +63,7 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
       *bounds_cache_->get_bounds(context_, {chunk_.step, chunk_.start_time, next_start_time}),
       std::exchange(first_posts_, {}));
   chunk_.block_ideals = std::move(bounds.blocks);
+  chunk_.chain_ideals = std::move(bounds.chains);
   chunk_.fault_delays = std::move(bounds.fault_delays);
   chunk_.ideal = bounds.with_faults;
   chunk_.fault_free_ideal = bounds.fault_free;

@@ -181,6 +181,7 @@ void ResultChunk::merge(ResultChunk&& other) {
   fault_free_ideal.merge(other.fault_free_ideal);
   fault_delays.merge(other.fault_delays);
   block_ideals.merge(other.block_ideals);
+  chain_ideals.merge(other.chain_ideals);
   transfer_times.merge(std::move(other.transfer_times));
   totals.merge(std::move(other.totals));
   placed_size += other.placed_size;

@@ -276,6 +276,18 @@ struct BlockIdeal {
   }
 };
 
+// When a block ends at the earliest, with the fabric to itself and its predecessors. Offsets in the
+// step.
+struct ChainIdeal {
+  Picoseconds end_time{0};
+  Picoseconds fault_free_end_time{0};
+
+  void merge(const ChainIdeal& other) {
+    end_time = std::max(end_time, other.end_time);
+    fault_free_end_time = std::max(fault_free_end_time, other.fault_free_end_time);
+  }
+};
+
 // The time that one block's transfer takes in one step, without the skew between its NICs' starts.
 struct TransferTime {
   // The NICs of one ring that has several rounds.
@@ -350,6 +362,7 @@ struct ResultChunk {
   IdealBound fault_free_ideal;
   FaultDelayTable fault_delays;
   KeyedTable<std::uint32_t, BlockIdeal> block_ideals;
+  KeyedTable<std::uint32_t, ChainIdeal> chain_ideals;  // By traffic block, if the step has a fault.
   KeyedTable<std::uint32_t, TransferTime> transfer_times;  // By traffic block.
   Totals totals;
   std::uint64_t placed_size = 0;
@@ -366,8 +379,8 @@ struct ResultChunk {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(step, leaf_count, start_time, ideal, fault_free_ideal, fault_delays, block_ideals,
-            transfer_times, totals, placed_size, receiver_count, busiest_receivers, goodput,
-            open_goodput, rows);
+            chain_ideals, transfer_times, totals, placed_size, receiver_count, busiest_receivers,
+            goodput, open_goodput, rows);
   }
 };
 

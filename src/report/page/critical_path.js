@@ -7,6 +7,7 @@ const PATH_PART_COLORS = {
   wire_ns: "#2f7ed8",
   latency_ns: "#58b7b0",
   queueing_ns: "#e9a13b",
+  unattributed_ns: "#b9846b",
   fault_ns: "#d6453d",
 };
 // A block is slow if it takes this many times its own ideal time.
@@ -114,7 +115,8 @@ function showCriticalPath() {
         ]),
     createNote(
       "The chain of dependent writes that ends with the last completion. Queueing is what the " +
-        "other parts leave: other blocks' traffic, switch queues and congestion control.",
+        "other parts leave: other blocks' traffic, switch queues and congestion control. " +
+        "Unattributed time is either that or a fault's indirect effect.",
     ),
   );
 }

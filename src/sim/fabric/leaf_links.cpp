@@ -72,6 +72,8 @@ LeafLinks::Result LeafLinks::transmit_packet(Packet packet, const Link& link, Fa
   }
   record_crossings(packet, link.hop, faults, start_time);
 
+  const bool is_traced = (packet.flags & PacketFlags::kTraced) != 0;
+  const bool had_intact_data = is_traced && has_intact_data(packet);
   Result result;
   result.end_time = start_time + transmission.duration;
   HopOutcome outcome = HopOutcome::kSent;
@@ -94,18 +96,25 @@ LeafLinks::Result LeafLinks::transmit_packet(Packet packet, const Link& link, Fa
           stripes.duplicate_packet(packet), arrival_time + transmission.duplicate_delay};
     }
   }
-  if ((packet.flags & PacketFlags::kTraced) != 0) [[unlikely]] {
+  if (is_traced) [[unlikely]] {
     HopEvent event = make_instant_event(link, outcome, start_time);
     event.enqueue_time = enqueue_time;
     event.end_time = result.end_time;
     event.arrival_time = arrival_time;
     event.window = window;
-    trace_packet(packet, event);
+    trace_packet(packet, event, had_intact_data);
+    if (result.arrival_count == 2) {
+      event = make_instant_event(link, HopOutcome::kDuplicated, result.end_time);
+      event.arrival_time = result.arrival_storage[1].time;
+      trace_packet(packet, event, has_intact_data(packet));
+    }
   }
   return result;
 }
 
 void LeafLinks::trim_packet(Packet& packet, const Link& link, Picoseconds time) {
+  const bool is_traced = (packet.flags & PacketFlags::kTraced) != 0;
+  const bool had_intact_data = is_traced && has_intact_data(packet);
   packet.flags &= static_cast<std::uint8_t>(~PacketFlags::kFullSize);
   packet.flags |= PacketFlags::kTrimmed;
   if (link.hop == Hop::kLeafToNic) {
@@ -118,15 +127,16 @@ void LeafLinks::trim_packet(Packet& packet, const Link& link, Picoseconds time) 
       attachment.flipped_bit = kNoFlippedBit;
     }
   }
-  if ((packet.flags & PacketFlags::kTraced) != 0) [[unlikely]] {
-    trace_packet(packet, make_instant_event(link, HopOutcome::kTrimmed, time));
+  if (is_traced) [[unlikely]] {
+    trace_packet(packet, make_instant_event(link, HopOutcome::kTrimmed, time), had_intact_data);
   }
 }
 
 void LeafLinks::drop_packet(const Packet& packet, const Link& link, Picoseconds time) {
   ++counts.dropped;
   if ((packet.flags & PacketFlags::kTraced) != 0) [[unlikely]] {
-    trace_packet(packet, make_instant_event(link, HopOutcome::kDropped, time));
+    trace_packet(packet, make_instant_event(link, HopOutcome::kDropped, time),
+                 has_intact_data(packet));
   }
 }
 
@@ -137,7 +147,7 @@ void LeafLinks::trace_discarded_packet(const Packet& packet, Picoseconds time) c
                   .peer = get_header(packet).destination};
   HopEvent event = make_instant_event(link, HopOutcome::kDiscarded, time);
   event.enqueue_time -= network->hardware.get_config().nic_latency.max;
-  trace_packet(packet, event);
+  trace_packet(packet, event, has_intact_data(packet));
 }
 
 void LeafLinks::defer_packet(const Arrival& arrival, Stage stage) {
@@ -181,7 +191,8 @@ void LeafLinks::record_loss(const Packet& packet, const Link& link, std::uint32_
   }
 }
 
-void LeafLinks::trace_packet(const Packet& packet, HopEvent event) const {
+void LeafLinks::trace_packet(const Packet& packet, HopEvent event, bool had_intact_data) const {
+  event.has_intact_data = had_intact_data;
   event.header = get_header(packet);
   event.member = get_member(event.header, packet);
   network->report_hop(event);

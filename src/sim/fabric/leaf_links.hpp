@@ -155,7 +155,7 @@ class LeafLinks {
   void record_loss(const Packet& packet, const Link& link, std::uint32_t fault_index,
                    Picoseconds time);
   [[nodiscard]] bool has_intact_data(const Packet& packet) const;
-  void trace_packet(const Packet& packet, HopEvent event) const;
+  void trace_packet(const Packet& packet, HopEvent event, bool had_intact_data) const;
 
   std::uint32_t plane_stride_;
   std::vector<NicId> nics_by_slot_;       // By downlink, plus `plane_stride_` times the plane.

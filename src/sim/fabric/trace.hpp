@@ -10,10 +10,11 @@ namespace spray::fabric {
 
 enum class HopOutcome : std::uint8_t {
   kSent,
-  kCorrupted,  // Sent, with a flipped bit.
-  kTrimmed,    // By a full data buffer. A second event gives the fate of the header.
-  kDropped,    // By a full buffer.
-  kLost,       // By a fault.
+  kDuplicated,  // A fault's copy of the packet that the link has just sent.
+  kCorrupted,   // Sent, with a flipped bit.
+  kTrimmed,     // By a full data buffer. A second event gives the fate of the header.
+  kDropped,     // By a full buffer.
+  kLost,        // By a fault.
   // By a paused or crashed host, at `start_time`. This event follows that of the last hop, whose
   // `arrival_time` is between this one's `enqueue_time` and `start_time`.
   kDiscarded,
@@ -25,6 +26,7 @@ struct HopEvent {
   transport::Member member;  // With the marks that the packet has after this event.
   Link link;
   HopOutcome outcome;
+  bool has_intact_data = false;  // Before this event. Only such packets count as lost to a fault.
   Picoseconds enqueue_time;
   Picoseconds start_time;    // Of the transmission; `enqueue_time` for kTrimmed and kDropped.
   Picoseconds end_time;      // Of the transmission; `start_time` if there was none.

@@ -350,7 +350,10 @@ class BasicSimulatedNic {
                                              transport::Member member,
                                              const workload::Payload& payload, Picoseconds now) {
     if (!update_host_state(now)) [[unlikely]] {
-      drop_packet(header, member, now);
+      // The fault that corrupted a packet has already counted its loss.
+      if (!payload.is_corrupt) {
+        drop_packet(header, member, now);
+      }
       return;
     }
     if (is_client_packet(header)) [[unlikely]] {
