@@ -24,7 +24,7 @@ Measured against runs with each fault alone, in 240 random jobs of 12 NICs with 
 | With, from busy periods alone | 351 of 360 | 77 of 90 | 0.002%, 4.0% |
 | With, ring rounds paced (chosen) | 360 of 360 | 81 of 90 | 0.002%, 2.8% |
 
-- **Failed first.** I took a NIC's busy periods for its activity. A ring's release times are loose bounds, so its ports seemed idle for the last third, and an
+- **Failed first.** I took a NIC's busy periods for its activity. A ring's release times are loose bounds, so its ports seemed idle towards its end, and an
   outage of 1 ms there cost 0. Rounds are now spread over the ring's fault-free time.
 - The "errors" include faults that cost more together than alone, which the division means to report.
 - **The bound itself scanned every fault for every NIC.** It now has an index by leaf. The field job at full size with tiny writes took 75.0 s of CPU before, and 50.8 s with the index and the costs (one run each).

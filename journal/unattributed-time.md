@@ -3,8 +3,8 @@
 **Problem.** Queueing was whatever the other parts left, so it included a fault's indirect effects: a lost ACK, a lower grant, traffic moved onto other links.
 It also took a slow port's whole cost if an unrelated block set the fault-free ideal time, because that difference limited the charges.
 
-**The limit** is now also what faults add to the bound of the path's last block with its predecessors alone. The slow port beside a long ring went from over 900 us of queueing to
-under 10 us, and its fault has the time.
+**The limit** is now also what faults add to the bound of the path's last block with its predecessors alone. The slow port beside a long ring was mostly queueing.
+Its fault now has over 900 us, and queueing under 10.
 
 **The rest.** I compared the path's queueing with that of the run without faults, in 201 random jobs of 12 NICs with dependent blocks and one or two faults.
 A run counts if the difference is above 5% of the step.
