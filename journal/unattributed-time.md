@@ -12,10 +12,10 @@ A run counts if the difference is above 5% of the step.
 | A write's remaining time is unattributed if | Fault time called queueing | Queueing called unattributed | Runs with any |
 | --- | --: | --: | --: |
 | Never (with the new limit) | 25 | 0 | 0 |
-| It is a wait for the ACK under a fault | 21 | 12 | 96 |
-| That, or a fault on its paths destroyed data or delayed its last packet | 8 | 30 | 120 |
-| Any fault covers its paths (chosen) | 4 | 49 | 142 |
+| It is a wait for the ACK under a fault, or above the limit | 21 | 13 | 108 |
+| That, or a fault on its paths destroyed data or delayed its last packet | 8 | 32 | 133 |
+| Any fault covers its paths (chosen) | 4 | 52 | 158 |
 
 The last rule gives the fewest wrong answers and has no case to tune. I did not examine its four; a fault that moves other NICs' traffic would fit.
-Unattributed time is limited to what the faults can have cost the step. I expected much of that limit, but it only took the second column from 52 to 49.
+I also held unattributed time to the limit of the charges. That only took the second column from 52 to 49, and called 139 us of the slow port's effect queueing, so it is gone.
 `--control` decides what this cannot.

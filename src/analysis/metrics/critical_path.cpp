@@ -53,13 +53,6 @@ class PathTracer {
     while (event.has_value()) {
       event = add_write(*event);
     }
-    // Faults cannot have cost more than the budget, so the rest is queueing after all.
-    fault_budget_ = std::max(fault_budget_, {});
-    for (PathBlock& block : path_.blocks) {
-      const Picoseconds doubtful_time = take_duration(fault_budget_, block.times.unattributed);
-      block.times.queueing +=
-          std::exchange(block.times.unattributed, doubtful_time) - doubtful_time;
-    }
     std::ranges::reverse(path_.blocks);
     for (const auto& [fault_index, duration] : fault_durations_) {
       path_.faults.push_back({duration, fault_index});
