@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -11,15 +12,6 @@
 #include "base/error.hpp"
 
 namespace spray::store {
-namespace {
-
-void print_kept_file(const AnchoredPath& path, const AnchoredPath& new_path) {
-  const std::string line = fmt::format("spray: {} does not match the record, and is kept as {}\n",
-                                       path.to_string(), new_path.to_string());
-  static_cast<void>(std::fputs(line.c_str(), stderr));
-}
-
-}  // namespace
 
 AnchoredPath lock_output_directory(const AnchoredPath& path) {
   std::string reason = "another run is using it";
@@ -93,11 +85,8 @@ void Directory::stage_files(std::span<const OutputFile> files) {
 
 void Directory::install_files(std::span<const OutputFile> files) {
   for (const OutputFile& file : files) {
-    const EntryType type = get_entry_type(path_ / file.name);
-    if (type == EntryType::kRegularFile && !is_deletable(file.name)) {
-      keep_copy(file.name);  // It may be the command's scenario, which a resume must find.
-    } else if (type == EntryType::kDirectory || type == EntryType::kOther) {
-      move_file(file.name);
+    if (has_entry(path_ / file.name) && !is_deletable(file.name)) {
+      keep_file(file.name);
     }
     rename_partial_file(path_ / file.name);
     record_.files[file.name] = {compute_fingerprint(file.contents)};
@@ -108,10 +97,12 @@ void Directory::install_files(std::span<const OutputFile> files) {
 }
 
 void Directory::discard_file(const std::string& name) {
-  if (is_deletable(name)) {
-    remove_entries(path_, {{name}});
-  } else if (has_entry(path_ / name)) {
-    move_file(name);
+  if (has_entry(path_ / name)) {
+    if (!is_deletable(name)) {
+      keep_file(name);
+    }
+    remove_entry(path_ / name);
+    sync_directory((path_ / name).get_parent());
   }
   record_.files.erase(name);
 }
@@ -123,19 +114,18 @@ void Directory::discard_files(std::span<const std::string> names) {
   }
 }
 
-void Directory::move_file(const std::string& name) {
+void Directory::keep_file(const std::string& name) {
   const AnchoredPath path = path_ / name;
   const AnchoredPath new_path = make_replaced_path(name);
-  rename_file(path, new_path);
+  // A directory has no hard links, and neither do some file systems.
+  if (linkat(path.get_anchor_descriptor(), path.get_relative_path(),
+             new_path.get_anchor_descriptor(), new_path.get_relative_path(), 0) != 0) {
+    rename_file(path, new_path);
+  }
   sync_directory(new_path.get_parent());
-  sync_directory(path.get_parent());
-  print_kept_file(path, new_path);
-}
-
-void Directory::keep_copy(const std::string& name) {
-  const AnchoredPath new_path = make_replaced_path(name);
-  replace_file(new_path, read_regular_file(path_ / name));
-  print_kept_file(path_ / name, new_path);
+  const std::string line = fmt::format("spray: {} does not match the record, and is kept as {}\n",
+                                       path.to_string(), new_path.to_string());
+  static_cast<void>(std::fputs(line.c_str(), stderr));
 }
 
 bool Directory::is_deletable(const std::string& name) const {

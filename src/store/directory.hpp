@@ -60,12 +60,12 @@ class Directory {
   void discard_file(const std::string& name);
   // The same for each of `names` in turn, and for their temporary files.
   void discard_files(std::span<const std::string> names);
-  // Copies the regular file `name` to replaced-N/.
-  void keep_copy(const std::string& name);
+  // Gives the entry `name` a second name in replaced-N/. It keeps the first where that is possible,
+  // since it may be the command's scenario, which a resume must find. The caller then frees it.
+  void keep_file(const std::string& name);
 
  private:
   [[nodiscard]] bool is_deletable(const std::string& name) const;
-  void move_file(const std::string& name);
   // A free path for the entry `name` in replaced-N/. Creates its directory.
   AnchoredPath make_replaced_path(const std::string& name);
 

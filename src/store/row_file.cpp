@@ -91,15 +91,11 @@ void RowFile::finish_file(std::string_view provisional_rows) const {
 }
 
 void RowFile::verify_committed_rows() {
-  if (file_.get_size() < committed_.size) {
-    throw RunError(fmt::format("{} has {} bytes, but the saved state needs its first {}",
-                               path_.to_string(), file_.get_size(), committed_.size));
-  }
   hasher_ = Hasher();
   hasher_.add_file(file_, committed_.size);
   if (hasher_.get_fingerprint() != committed_) {
-    throw RunError(fmt::format("the first {} bytes of {} fail their checksum", committed_.size,
-                               path_.to_string()));
+    throw RunError(
+        fmt::format("{} lacks the {} bytes of the checkpoint", path_.to_string(), committed_.size));
   }
   commit_rows();
 }

@@ -189,11 +189,11 @@ std::string RunStore::describe_finished_run() const {
 
 // A new run first frees the space of the earlier one. A resumed one first saves its record, because
 // the files that it discards may hold the only other evidence of its injected faults.
-bool RunStore::prepare_files(bool keeps_progress) {
+void RunStore::prepare_files(bool keeps_progress) {
   SPRAY_CHECK(!earlier_failure_count_);
   try {
     if (keeps_earlier_record_) {
-      directory_->keep_copy(kRunRecordName);
+      directory_->keep_file(kRunRecordName);
     }
     if (!is_resumed_) {
       discard_results(/*keeps_progress=*/false);
@@ -209,9 +209,6 @@ bool RunStore::prepare_files(bool keeps_progress) {
     throw InputError(
         fmt::format("cannot use output directory {}: {}", get_path().to_string(), error.what()));
   }
-  return std::ranges::all_of(list_result_names(scenario_), [&](const std::string& name) {
-    return !is_row_name(name) || has_entry(get_path() / name);
-  });
 }
 
 void RunStore::discard_results(bool keeps_progress) {
@@ -276,7 +273,7 @@ void RunStore::save_scenario() {
     // The new record would match it, but the results that were kept need their scenario.
     if (!is_resumed_ && has_entry(get_path() / file.name) && !is_changed(file) &&
         !matches_record(get_path(), file.name, get_record())) {
-      directory_->keep_copy(file.name);
+      directory_->keep_file(file.name);
     }
   }
   const std::span list_files = std::span(files).subspan(1);

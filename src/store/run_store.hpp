@@ -38,9 +38,9 @@ class RunStore {
   [[nodiscard]] std::string describe_finished_run() const;
 
   // For an unfinished run: saves the record and the scenario, and discards the results. With
-  // `keeps_progress` a resumed run keeps .cluster, and the rows that match the record. Returns
-  // whether it has kept all rows. Throws std::system_error, or InputError if there were no results.
-  bool prepare_files(bool keeps_progress = false);
+  // `keeps_progress` a resumed run keeps .cluster, and the rows that match the record. Throws
+  // std::system_error, or InputError if there were no results.
+  void prepare_files(bool keeps_progress = false);
   // Lets a prepared run start again at time 0.
   void discard_rows();
 

@@ -11,7 +11,7 @@ from cli_testing import PROGRAM, run_program
 from compatibility_test import FIXTURE_DIRECTORY
 from user_files_test import LIST_SCENARIO, RUN, SWEEP, WRITE_LIST, UserFilesTestCase
 
-CHANGING_CALLS = "openat,write,ftruncate,renameat,unlinkat,mkdirat"
+CHANGING_CALLS = "openat,write,ftruncate,renameat,linkat,unlinkat,mkdirat"
 RELEASE_DIRECTORY = FIXTURE_DIRECTORY / "release-0.3.0"
 
 

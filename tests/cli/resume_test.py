@@ -57,6 +57,19 @@ class DamagedRowsTest(ClusterTestCase):
         self.check_resume("writes.csv", lambda data: bytes(512) + data[512:])
 
 
+class UnrecordedRowsTest(ClusterTestCase):
+    def test_a_kill_during_the_first_steps_output_keeps_the_checkpoint(self) -> None:
+        options = ("--set=traffic.size=1GB", "--checkpoint-interval=20ms")
+        coordinator = self.start_spray(*RUN, *options)
+        coordinator.wait_for_log(r"checkpoint \d+ at (?!0us)")
+        coordinator.kill_process()
+        self.write_file("out/writes.csv", self.read_file("out/writes.csv") + "0,0,1,")
+
+        coordinator = self.start_spray(*RUN, *options, "--resume")
+
+        self.assertNotEqual(coordinator.wait_for_log(r"epoch \d+ starts at (\w+)")[1], "0us")
+
+
 class LinkedRowsTest(ClusterTestCase):
     def setUp(self) -> None:
         super().setUp()

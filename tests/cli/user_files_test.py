@@ -85,8 +85,11 @@ class RunUserFilesTest(UserFilesTestCase):
         self.run_spray(*RUN)
         text = self.read_file("out/scenario.toml").replace("steps = 1", "steps = 2  # Was 1.")
         self.write_output_file("scenario.toml", text)
+        (self.directory / "out/scenario.toml").chmod(0o600)
 
         self.assert_kept(["scenario.toml"], "run", "out/scenario.toml", *RUN[2:], "--overwrite")
+
+        self.assertEqual((self.directory / "out/replaced-1/scenario.toml").stat().st_mode, 0o100600)
 
     def test_no_result_replaces_an_input(self) -> None:
         self.run_spray(*RUN, "--set=output.writes=false")

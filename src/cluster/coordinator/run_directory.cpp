@@ -41,12 +41,9 @@ RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directo
     return;
   }
   const std::optional<RunProgress> progress = store_.is_resumed() ? read_progress() : std::nullopt;
-  const bool has_rows = store_.prepare_files(/*keeps_progress=*/progress.has_value());
-  if (progress && !has_rows) {
-    log_event("a CSV file is missing or has changed; recomputing every step from time 0");
-  }
+  store_.prepare_files(/*keeps_progress=*/progress.has_value());
   create_private_directory(get_cluster_directory(get_path()));
-  if (!progress || !has_rows || !restore_progress(*progress)) {
+  if (!progress || !restore_progress(*progress)) {
     store::remove_local_images(get_path());
     start_at_time_zero();
   }
