@@ -88,6 +88,11 @@ typedef struct spray_options {
 /* Until this write completes, its connection goes before the others at both ends. The writes to one
  * peer keep their order, so the earlier ones share the priority. */
 #define SPRAY_WRITE_HIGH_PRIORITY 2U
+/* A hint: this write is `round`, 1 to SPRAY_MAX_ROUND, of a pairwise exchange, in which every
+ * member writes about the same size to rank + `round`, with a few writes open. It changes only
+ * timing. */
+#define SPRAY_WRITE_ROUND(round) ((round)*8U)
+#define SPRAY_MAX_ROUND 4095U
 
 typedef struct spray_write {
   spray_peer peer;
@@ -97,7 +102,7 @@ typedef struct spray_write {
   uint64_t size;          /* 0 to SPRAY_MAX_WRITE_SIZE. */
   uint64_t context;       /* Returned in the sender's completion. */
   uint32_t immediate;
-  uint32_t flags; /* Any of SPRAY_WRITE_WITH_IMMEDIATE and SPRAY_WRITE_HIGH_PRIORITY. */
+  uint32_t flags; /* SPRAY_WRITE_WITH_IMMEDIATE, SPRAY_WRITE_HIGH_PRIORITY, SPRAY_WRITE_ROUND. */
 } spray_write;
 
 typedef enum spray_completion_kind {

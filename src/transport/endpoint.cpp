@@ -35,7 +35,11 @@ void Endpoint::reserve_connections(std::uint32_t send_count, std::uint32_t recei
 std::uint32_t Endpoint::post_write(const WriteRequest& request, Picoseconds now) {
   SPRAY_CHECK(request.size <= kMaxWriteSize &&
               request.remote_offset + request.size >= request.size);
-  const std::uint32_t incarnation = sender_.post_write(nic_, request, now);
+  const std::uint32_t incarnation = sender_.post_write(nic_, health_, request, now);
+  if (request.exchange_round != 0 && nic_.profile->orders_exchanges()) {
+    receiver_.get_slot_arbiter().record_post(nic_, health_.get_receive_planes(nic_),
+                                             request.exchange_round, sender_.get_lookahead(), now);
+  }
   update_deadline();
   return incarnation;
 }
@@ -57,8 +61,15 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);
       break;
-    case PacketKind::kLeafDemand:
-      leaf_arbiter_.handle_packet(nic_, header, now);
+    case PacketKind::kDemand:
+      if ((header.flags & HeaderFlags::kIsSlot) == 0 || !nic_.profile->orders_exchanges()) {
+        leaf_arbiter_.handle_packet(nic_, header, now);
+      } else if ((header.flags & HeaderFlags::kIsDemandReply) != 0) {
+        sender_.handle_slot(nic_, health_, header, now);
+      } else {
+        receiver_.get_slot_arbiter().handle_request(nic_, health_.get_receive_planes(nic_), header,
+                                                    sender_.has_open_writes(), now);
+      }
       break;
     default:
       health_.handle_link_packet(nic_, header, now);

@@ -33,7 +33,7 @@ enum class PacketKind : std::uint8_t {
   kProbeReply,  // Returns on the probe's route.
   kLossReport,  // To the arbiter of a fabric link: a packet was lost on a route through it.
   kLinkNotice,  // From the arbiter to the NICs of its leaf: retire the link.
-  kLeafDemand,  // To the arbiter of an oversubscribed leaf, or its reply.
+  kDemand,      // To a LeafArbiter or a SlotArbiter, or its reply.
 };
 
 // Bits of PacketHeader::flags.
@@ -54,7 +54,9 @@ struct HeaderFlags {
   static constexpr std::uint8_t kRequestsCopies = 0x40;
   static constexpr std::uint8_t kRequestsHeldReply = 0x20;  // Probe: see HeldProbes.
   static constexpr std::uint8_t kHasLowPriority = 0x10;     // Query, probe, and their replies.
-  static constexpr std::uint8_t kHasShares = 0x80;          // Leaf demand: the reply.
+  static constexpr std::uint8_t kIsDemandReply = 0x80;
+  static constexpr std::uint8_t kIsSlot = 0x40;  // Demand: it has SlotFields.
+  static constexpr std::uint8_t kIsSlotRefused = 0x20;
   static constexpr std::uint8_t kIsRateLimited = 0x20;  // Data: the sender has used up its grant.
   static constexpr std::uint8_t kHasIdleSlot =
       0x80;  // Data: retired routes took part of the grant.
@@ -178,6 +180,23 @@ struct ShareFields {
   [[nodiscard]] bool is_granted() const { return plane_count != 0; }
 };
 
+// A NIC of a pairwise exchange writes to `peer` in round `round_count`, the last of its first
+// window.
+struct Lookahead {
+  std::uint32_t round_count;
+  NicId peer;
+};
+
+// Of a request for a slot in a pairwise exchange, and of its reply.
+struct SlotFields {
+  std::int64_t time_ps;  // On the requester's clock: of the request, or the start of the slot.
+  std::uint32_t round;
+  float duration;       // Of the write at the line rate, in picoseconds.
+  float rtt;            // As the requester has measured it, in picoseconds.
+  Lookahead lookahead;  // Of the packet's source.
+  std::uint32_t padding;
+};
+
 // The header that the members of a stripe share. Member m travels on the plane of the m-th lowest
 // bit of `plane_mask`. Drivers read the fields up to `kind`; the rest belongs to the protocol.
 struct PacketHeader {
@@ -198,6 +217,7 @@ struct PacketHeader {
     LinkFields link;
     DemandFields demands;
     ShareFields shares;
+    SlotFields slot;
   };
 };
 static_assert(sizeof(PacketHeader) == 56);

@@ -45,6 +45,8 @@ struct Profile {
   [[nodiscard]] bool is_fabric() const { return topology != nullptr; }
   [[nodiscard]] bool balances_planes() const { return paths.weighs_delays && port_count > 1; }
   [[nodiscard]] bool balances_uplinks() const { return paces_uplinks && paths.retires_planes; }
+  // Behind oversubscribed links the rounds of a pairwise exchange take unequal times.
+  [[nodiscard]] bool orders_exchanges() const { return grants_rates && !paces_uplinks; }
   [[nodiscard]] bool reports_arrival_offsets() const {
     return paths.has_member_labels || balances_uplinks();
   }

@@ -310,7 +310,9 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
   ack.awaited = make_member_mask(member_count) ^
                 tracker_.find_members(connection->placed, header.sequence, member_count);
   if (ack.awaited == make_member_mask(member_count)) {
-    senders_.record_stripe(nic, connection->sender, header,
+    const bool has_slot = slots_.has_requests() &&
+                          slots_.record_stripe(nic, health.get_receive_planes(nic), header, now);
+    senders_.record_stripe(nic, connection->sender, header, has_slot,
                            compute_mean_wire_size(data.write_size, packet_count), now);
   }
   adapt_ack_delay(*nic.profile, ack.awaited != make_member_mask(member_count));
@@ -539,7 +541,7 @@ bool Receiver::is_placed(const PacketHeader& header, std::uint32_t member_index)
 std::size_t Receiver::get_memory_size() const {
   return connections_.get_memory_size() + regions_.get_memory_size() + acks_.get_memory_size() +
          deliveries_.get_memory_size() + reduced_senders_.get_memory_size() +
-         tracker_.get_memory_size();
+         tracker_.get_memory_size() + slots_.get_memory_size();
 }
 
 }  // namespace spray::transport

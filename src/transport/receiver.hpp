@@ -10,6 +10,7 @@
 #include "transport/path/port_weights.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/rejection_table.hpp"
+#include "transport/scheduling/slot_arbiter.hpp"
 #include "transport/sequence_heap.hpp"
 #include "transport/sequence_tracker.hpp"
 #include "transport/started_writes.hpp"
@@ -79,6 +80,7 @@ class Receiver {
     }
   }
 
+  [[nodiscard]] SlotArbiter& get_slot_arbiter() { return slots_; }
   [[nodiscard]] bool has_leaf_demand() const { return senders_.has_demand(); }
   [[nodiscard]] LeafDemand take_leaf_demand(const NicContext& nic) {
     return senders_.take_demand(nic);
@@ -97,7 +99,7 @@ class Receiver {
     archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
             next_expiry_time_, trim_share_, mark_share_, next_ack_plane_, announced_planes_,
             announcement_slot_, next_announcement_time_, reduced_senders_, port_weights_);
-    archive(rejections_, started_writes_, boot_count_);
+    archive(rejections_, started_writes_, boot_count_, slots_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
   }
@@ -188,6 +190,7 @@ class Receiver {
   AckCoalescer acks_;
   Picoseconds extra_ack_delay_{0};  // Follows the skew between the planes.
   RateGranter senders_;
+  SlotArbiter slots_;
   Picoseconds next_expiry_time_{0};
   std::uint32_t next_ack_plane_ = 0;
   float trim_share_ = 0;  // Moving averages over the packets of all senders.

@@ -27,7 +27,8 @@ void Sender::reserve_connections(std::uint32_t count) {
   congestion_.visit([&](auto& controller) { return controller.reserve_connections(count); });
 }
 
-std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, Picoseconds now) {
+std::uint32_t Sender::post_write(NicContext& nic, const PathHealth& health,
+                                 const WriteRequest& request, Picoseconds now) {
   const Profile& profile = *nic.profile;
   const std::uint32_t index = open_connection(nic, request.destination);
   SendConnection& connection = connections_[index];
@@ -48,8 +49,10 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
   if (is_nic_idle) {
     nic.ports.reset_control_time();
   }
+  const bool is_ordered = order_write(nic, health, request, index, now);
   const std::uint32_t write_index =
       connection.writes.push(writes_, request, profile.count_packets(request.size));
+  writes_[write_index].is_ordered = is_ordered;
   writes_[write_index].spines =
       paths_.visit([&](auto& policy) { return policy.plan_write(profile, request, is_nic_idle); });
   update_backlog(index, [&] {
@@ -63,6 +66,53 @@ std::uint32_t Sender::post_write(NicContext& nic, const WriteRequest& request, P
   }
   wake_transmission();
   return connection.incarnation;
+}
+
+// Returns whether the RoundQueue has taken `request`, which is about to be posted. An exchange is
+// ordered only while the NIC sends nothing else but single stripes on idle connections.
+bool Sender::order_write(NicContext& nic, const PathHealth& health, const WriteRequest& request,
+                         std::uint32_t connection_index, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const bool is_connection_idle = !connections_[connection_index].writes.has_unsent_packets();
+  if (request.exchange_round == 0 && is_connection_idle &&
+      profile.count_packets(request.size) <= kMaxStripeSize) {
+    return false;
+  }
+  if (request.exchange_round != 0 && profile.orders_exchanges() && is_connection_idle &&
+      (request.exchange_round != 1 || is_draining()) &&
+      rounds_.add_round(nic, health.get_usable_planes(nic), request, connection_index,
+                        health.get_min_rtt(profile), now)) {
+    return true;
+  }
+  stop_ordering();
+  return false;
+}
+
+void Sender::stop_ordering() {
+  rounds_.stop_ordering([&](std::uint32_t index) {
+    writes_[connections_[index].writes.get_current_index()].is_ordered = false;
+    wake_connection(index);
+  });
+}
+
+// Ends the wait of connection `index`, which may be kNoIndex.
+void Sender::wake_connection(std::uint32_t index) {
+  if (index != kNoIndex) {
+    scheduler_.shorten_wait(index, Picoseconds{0});
+    wake_transmission();
+  }
+}
+
+void Sender::handle_slot(NicContext& nic, const PathHealth& health, const PacketHeader& reply,
+                         Picoseconds now) {
+  if ((reply.flags & HeaderFlags::kIsSlotRefused) != 0) {
+    if (rounds_.is_requested(reply)) {
+      stop_ordering();
+    }
+    return;
+  }
+  rounds_.handle_slot(nic, health.get_usable_planes(nic), reply, now);
+  wake_connection(rounds_.get_first());
 }
 
 std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
@@ -104,6 +154,9 @@ void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
     }
     overlaps_.remove_oldest(connection_index, writes, writes_);
     const QueuedWrite& write = writes.pop_oldest(writes_);
+    if (write.is_ordered) {
+      rounds_.record_completion();
+    }
     report_completion(nic, connection, write, WriteStatus::kOk);
     if (write.priority > writes.get_priority()) {
       scheduler_.set_priority(connection_index, writes.get_priority());
@@ -113,6 +166,7 @@ void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
 
 void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status) {
   SendConnection& connection = connections_[connection_index];
+  stop_ordering();
   recovery_.abandon_packets(connection);
   overlaps_.remove_connection(connection_index);
   // A timeout or a crash leaves the outcome of every write unknown. A rejection is only the first
@@ -162,7 +216,8 @@ std::size_t Sender::get_memory_size() const {
          retransmission_queue_.get_memory_size() + local_queue_.get_memory_size() +
          recovery_.get_stripes().get_memory_size() + detector_.get_memory_size() +
          paths_.get_memory_size() + uplink_balancer_.get_memory_size() +
-         congestion_.get_memory_size() + connection_indices_.get_memory_size();
+         congestion_.get_memory_size() + connection_indices_.get_memory_size() +
+         rounds_.get_memory_size();
 }
 
 }  // namespace spray::transport

@@ -8,6 +8,7 @@
 #include "transport/path/path_policy.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/recovery/loss_detector.hpp"
+#include "transport/scheduling/round_queue.hpp"
 #include "transport/scheduling/scheduler.hpp"
 #include "transport/send_connection.hpp"
 
@@ -40,7 +41,8 @@ class Sender {
     recovery_.set_shared_plane(stripe_id, plane);
   }
   void reserve_connections(std::uint32_t count);
-  std::uint32_t post_write(NicContext& nic, const WriteRequest& request, Picoseconds now);
+  std::uint32_t post_write(NicContext& nic, const PathHealth& health, const WriteRequest& request,
+                           Picoseconds now);
 
   [[nodiscard]] bool poll_data(NicContext& nic, const PathHealth& health, Picoseconds now,
                                Stripe& stripe);
@@ -54,6 +56,10 @@ class Sender {
   [[nodiscard]] Picoseconds get_next_send_time() const { return next_send_time_; }
 
   void handle_ack(NicContext& nic, PathHealth& health, const PacketHeader& header, Picoseconds now);
+  [[gnu::noinline]] void handle_slot(NicContext& nic, const PathHealth& health,
+                                     const PacketHeader& reply, Picoseconds now);
+  [[nodiscard]] std::optional<Lookahead> get_lookahead() const { return rounds_.get_lookahead(); }
+  [[nodiscard]] bool has_open_writes() const { return writes_.get_live_count() != 0; }
   // Takes a probe from a peer, which arrived on `plane`.
   [[gnu::noinline]] void handle_peer_probe(NicContext& nic, PathHealth& health,
                                            const PacketHeader& header, std::uint32_t plane,
@@ -86,7 +92,8 @@ class Sender {
     archive(next_send_time_, next_probe_time_, port_ready_time_, lacking_share_, detour_planes_,
             detour_connection_index_, congestion_, connections_, writes_, scheduler_,
             retransmission_queue_, local_queue_, recovery_, detector_, paths_, uplink_balancer_,
-            uplink_pacer_, connection_indices_, overlaps_, first_incarnation_, unused_incarnation_);
+            uplink_pacer_, connection_indices_, overlaps_, rounds_, first_incarnation_,
+            unused_incarnation_);
   }
 
  private:
@@ -104,10 +111,15 @@ class Sender {
     PlaneMask usable_planes;
     PortPacer::ReadyPorts ready;
     bool is_detour = false;  // The previous stripe has left these ports, and used their slots.
+    Picoseconds wait_end_time{0};  // After Turn::kPaced.
   };
 
   // sender.cpp
   std::uint32_t open_connection(NicContext& nic, NicId peer);
+  bool order_write(NicContext& nic, const PathHealth& health, const WriteRequest& request,
+                   std::uint32_t connection_index, Picoseconds now);
+  [[gnu::noinline]] void stop_ordering();
+  void wake_connection(std::uint32_t index);
   void clear_backlog(std::uint32_t connection_index);
   // Calls `update`, which changes the connection's backlog in the Scheduler.
   template <typename Update>
@@ -136,6 +148,9 @@ class Sender {
   // The header field for a packet of `write`.
   [[nodiscard]] CompactNumber encode_weight(const Profile& profile, std::uint32_t connection_index,
                                             const QueuedWrite& write) const {
+    if (write.is_ordered && rounds_.uses_slots()) [[unlikely]] {
+      return {};  // Its slot replaces a share.
+    }
     return {static_cast<std::uint16_t>(
         (scheduler_.get_advertised_size(profile, connection_index).bits & ~1U) |
         (write.next != kNoIndex ? 1U : 0U))};
@@ -166,6 +181,9 @@ class Sender {
                                                    const SendConnection& connection) const;
   [[nodiscard]] Picoseconds begin_port_wait(const NicContext& nic, SendConnection& connection,
                                             PlaneMask usable_planes, Picoseconds now) const;
+  [[nodiscard]] Picoseconds find_send_time(NicContext& nic, std::uint32_t connection_index,
+                                           const SentStripe* lost_stripe, const SendLimit& limit,
+                                           const SendOpportunity& opportunity);
   [[nodiscard]] bool must_hold_new_data(const Profile& profile, std::uint32_t connection_index);
   [[nodiscard]] bool awaits_first_grant(const Profile& profile,
                                         std::uint32_t connection_index) const;
@@ -277,6 +295,7 @@ class Sender {
   UplinkBalancer uplink_balancer_;
   KeyIndex<SendConnection> connection_indices_;
   OverlapIndex overlaps_;
+  RoundQueue rounds_;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.
 };

@@ -197,7 +197,7 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
     if (turn == Turn::kBlocked) {
       scheduler_.suspend_first();
     } else if (turn == Turn::kPaced) {
-      scheduler_.delay_first(get_limit(profile, index, 0, opportunity.now).time);
+      scheduler_.delay_first(opportunity.wait_end_time);
     } else {
       scheduler_.delay_first(opportunity.now + begin_port_wait(nic, connection,
                                                                opportunity.usable_planes,
@@ -261,7 +261,9 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
       (lost_stripe == nullptr && must_hold_new_data(profile, connection_index))) {
     return Turn::kBlocked;
   }
-  if (limit.time > opportunity.now && must_wait_for_grant(nic, connection, limit, opportunity)) {
+  opportunity.wait_end_time =
+      find_send_time(nic, connection_index, lost_stripe, limit, opportunity);
+  if (opportunity.wait_end_time > opportunity.now) {
     return Turn::kPaced;
   }
   if (is_paced && uplink_pacer_.get_next_send_time() > opportunity.now) {
@@ -366,6 +368,26 @@ Sender::Turn Sender::skip_slots(const NicContext& nic, SendConnection& connectio
              : Turn::kNoPort;
 }
 
+// The earliest time for the connection's next stripe. `lost_stripe` is null for new data.
+Picoseconds Sender::find_send_time(NicContext& nic, std::uint32_t connection_index,
+                                   const SentStripe* lost_stripe, const SendLimit& limit,
+                                   const SendOpportunity& opportunity) {
+  const SendConnection& connection = connections_[connection_index];
+  const Picoseconds now = opportunity.now;
+  if (lost_stripe == nullptr && writes_[connection.writes.get_current_index()].is_ordered)
+      [[unlikely]] {
+    if (now >= rounds_.get_deadline()) {
+      stop_ordering();
+    } else if (const Picoseconds time =
+                   rounds_.poll_send_time(nic, opportunity.usable_planes, connection_index, now);
+               time > now) {
+      return time;
+    }
+  }
+  return limit.time > now && must_wait_for_grant(nic, connection, limit, opportunity) ? limit.time
+                                                                                      : now;
+}
+
 bool Sender::must_hold_new_data(const Profile& profile, std::uint32_t connection_index) {
   const SendConnection& connection = connections_[connection_index];
   return overlaps_.is_write_blocked(connection_index, connection.writes, writes_) ||
@@ -380,6 +402,9 @@ bool Sender::awaits_first_grant(const Profile& profile, std::uint32_t connection
     return false;
   }
   const QueuedWrite& write = writes_[connection.writes.get_current_index()];
+  if (write.is_ordered) {
+    return false;
+  }
   const bool begins_write = write.first_sequence == connection.writes.get_next_sequence();
   // The trimmed headers of a much longer burst would keep the earlier writes out of the receiver's
   // ports for many times their own length.
@@ -457,7 +482,7 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
       .lost_spine = lost_stripe == nullptr || (profile.has_trimming && lost_stripe->has_congestion)
                         ? kNoIndex
                         : lost_stripe->label,
-      .peer_count = count_sending_connections(),
+      .peer_count = rounds_.get_first() == connection_index ? 1 : count_sending_connections(),
       .paced_stripe_count = 0,
       .is_congested =
           congestion_.visit([](const auto& controller) { return controller.is_congested(); }),
@@ -496,6 +521,11 @@ void Sender::take_new_packets(NicContext& nic, SentStripe& sent) {
   }
 
   connection.writes.record_transmission(writes_, count_bits(sent.planes));
+  if (writes_[sent.write_index].is_ordered &&
+      connection.writes.get_current_index() != sent.write_index) [[unlikely]] {
+    rounds_.finish_round(sent.send_time);
+    wake_connection(rounds_.get_first());
+  }
   nic.counters.data_packets += count_bits(sent.planes);
 }
 

@@ -56,7 +56,7 @@ bool has_valid_fields(const PacketHeader& header, std::uint32_t member_index, st
     case PacketKind::kProbeReply:
     case PacketKind::kLossReport:
     case PacketKind::kLinkNotice:
-    case PacketKind::kLeafDemand:
+    case PacketKind::kDemand:
       return true;
   }
   return false;

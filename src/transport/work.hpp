@@ -19,6 +19,8 @@ struct AllToAllHint {
   NicId root = 0;                // The member of rank 0.
 };
 
+inline constexpr std::uint32_t kMaxExchangeRound = 4095;
+
 struct WriteRequest {
   NicId destination = 0;
   MemoryKey key = 0;
@@ -29,6 +31,9 @@ struct WriteRequest {
   std::uint32_t immediate = 0;
   bool has_immediate = false;  // The receiver gets a completion only if this is set.
   Priority priority = Priority::kNormal;
+  // From 1, in a pairwise exchange of about equal sizes, whose members write to ranks + 1, + 2, and
+  // so on with a few writes open; otherwise 0. It affects only when the packets are sent.
+  std::uint16_t exchange_round = 0;
   AllToAllHint all_to_all{};
   std::uint32_t peer_boot_count = 0;  // That of the destination when it registered `key`.
 };

@@ -28,6 +28,7 @@ struct QueuedWrite {
   std::uint64_t peer_boot_count : kBootCountBitCount;
   bool has_immediate : 1;
   Priority priority : 1;
+  bool is_ordered : 1;  // By the RoundQueue.
   WriteStatus status;
   std::uint64_t context;
   MemoryKey key;

@@ -74,7 +74,7 @@ TEST_F(ContractTest, SendsDeferredAcknowledgementsWithoutAnotherCall) {
 TEST_F(ContractTest, HighPriorityKeepsThePostingOrderAndImpliesNoImmediate) {
   std::array writes{make_prefix_write(0, 100'000, 1), make_prefix_write(100'000, 10, 2),
                     make_prefix_write(200'000, 10, 3)};
-  writes[1].flags = SPRAY_WRITE_HIGH_PRIORITY;
+  writes[1].flags = SPRAY_WRITE_HIGH_PRIORITY | SPRAY_WRITE_ROUND(SPRAY_MAX_ROUND);
   writes[2].flags |= SPRAY_WRITE_HIGH_PRIORITY;
 
   sender_.endpoint.post_writes(writes);

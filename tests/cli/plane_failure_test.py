@@ -58,15 +58,12 @@ class SlowPairwiseTest(PlaneFailureTestCase):
     def test_pairwise_all_to_all_beside_a_dead_plane(self) -> None:
         self.assert_failover_holds(PAIRWISE_ALL_TO_ALL)
 
-
-class SlowKnownIssuePairwiseTest(PlaneFailureTestCase):
-    @unittest.expectedFailure
-    def test_pairwise_all_to_all_beside_a_dead_plane(self) -> None:
+    def test_ranks_do_not_drift_apart(self) -> None:
         self.assert_failover_holds("seed = 8" + PAIRWISE_ALL_TO_ALL)
+        for step in self.read_summary("last")["steps"]:
+            self.assertLess(step["slowest_ns"], 1.15 * step["ideal_ns"])
 
-    @unittest.expectedFailure
-    def test_drain_time_counts_a_post_at_once(self) -> None:
-        """The pace score is 0.79. checker/pace_judge.py gives 0.98 for the same placements."""
+    def test_no_receiver_falls_behind_after_a_late_post(self) -> None:
         self.assert_failover_holds("seed = 16" + PAIRWISE_ALL_TO_ALL)
 
 

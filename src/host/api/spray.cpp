@@ -88,7 +88,8 @@ void check_write(const spray_write& write) {
     throw InputError(fmt::format("write.remote_offset {} plus write.size {} overflows",
                                  write.remote_offset, write.size));
   }
-  if ((write.flags & ~(SPRAY_WRITE_WITH_IMMEDIATE | SPRAY_WRITE_HIGH_PRIORITY)) != 0) {
+  if ((write.flags & ~(SPRAY_WRITE_WITH_IMMEDIATE | SPRAY_WRITE_HIGH_PRIORITY |
+                       SPRAY_WRITE_ROUND(SPRAY_MAX_ROUND))) != 0) {
     throw InputError(fmt::format("write.flags {:#x} has an unknown bit", write.flags));
   }
   require_array(static_cast<const std::byte*>(write.source), write.size, "write.source");

@@ -156,6 +156,8 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
        .priority = (command.flags & ClientCommand::kHasHighPriority) != 0
                        ? transport::Priority::kHigh
                        : transport::Priority::kNormal,
+       .exchange_round = static_cast<std::uint16_t>(command.flags >> ClientCommand::kRoundShift &
+                                                    transport::kMaxExchangeRound),
        .peer_boot_count = compute_boot_count(command.peer, command.peer_nic, now)},
       now);
   writes_[slot].identity = {incarnation, command.flags & ClientCommand::kHasImmediate};

@@ -147,6 +147,7 @@ transport::WriteRequest SendLedger::make_request(const PlannedWrite& write, Pico
           .immediate = write.incoming_index,
           .has_immediate = true,
           .priority = block.priority,
+          .exchange_round = environment.plan.get_exchange_round(write),
           .all_to_all = environment.plan.get_all_to_all_hint(write),
           .peer_boot_count = environment.host_schedule.get_restart_count(write.destination, now)};
 }

@@ -262,6 +262,25 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
       .row = config.trigger_count == 0 ? nullptr : &config.listed_writes[edge.position]};
 }
 
+std::uint16_t TrafficPlan::get_exchange_round(const PlannedWrite& write) const {
+  // Each round takes as long as its longest write, and members need several windows to drift apart.
+  constexpr std::uint64_t kMaxSizeRatio = 2;
+  constexpr std::uint64_t kMinWindowCount = 4;
+  const TrafficBlock& config = get_config(write.traffic_block);
+  if (config.window == 0 || config.skew != 0 || config.max_size > kMaxSizeRatio * config.min_size ||
+      blocks_[write.traffic_block].writes_per_edge != 1) {
+    return 0;
+  }
+  const Segment& segment = *find_segment(write.source, write.traffic_block);
+  const HostGroup group = blocks_[write.traffic_block].layout.get_group(
+      segment.member / scenario_->fabric.nics_per_host);
+  if (group.size <= kMinWindowCount * config.window ||
+      group.size > transport::kMaxExchangeRound + 1) {
+    return 0;
+  }
+  return static_cast<std::uint16_t>(write.outgoing_index - segment.outgoing_begin + 1);
+}
+
 transport::AllToAllHint TrafficPlan::get_all_to_all_hint(const PlannedWrite& write) const {
   // Writes that differ by more drift out of step.
   constexpr std::uint64_t kSizesPerSpread = 16;

@@ -45,8 +45,7 @@ void LeafArbiter::send_report(NicContext& nic, DemandFields demands, PlaneMask p
     record_report(nic, {demands, compute_expiry_time(profile, now), nic.id, planes}, now);
   } else {
     ++report_count_;
-    nic.queue_control_packet(PacketKind::kLeafDemand, arbiter,
-                             nic.ports.take_in_rotation(planes, 1), 0)
+    nic.queue_control_packet(PacketKind::kDemand, arbiter, nic.ports.take_in_rotation(planes, 1), 0)
         .demands = demands;
   }
 }
@@ -56,7 +55,7 @@ void LeafArbiter::handle_packet(NicContext& nic, const PacketHeader& header, Pic
   if (!profile.paces_uplinks) {
     return;
   }
-  if ((header.flags & HeaderFlags::kHasShares) != 0) {
+  if ((header.flags & HeaderFlags::kIsDemandReply) != 0) {
     apply_shares(nic, header.shares, now);
   } else {
     record_report(
@@ -119,9 +118,8 @@ void LeafArbiter::send_replies(NicContext& nic, Picoseconds now) {
     if (report.nic == nic.id) {
       apply_shares(nic, shares, now);
     } else {
-      PacketHeader& reply =
-          nic.queue_control_packet(PacketKind::kLeafDemand, report.nic, planes, 0);
-      reply.flags = HeaderFlags::kHasShares;
+      PacketHeader& reply = nic.queue_control_packet(PacketKind::kDemand, report.nic, planes, 0);
+      reply.flags = HeaderFlags::kIsDemandReply;
       reply.shares = shares;
     }
   }

@@ -39,7 +39,8 @@ void RateGranter::remove_sender(Entry& entry) {
 }
 
 void RateGranter::record_stripe(const NicContext& nic, const Entry& entry,
-                                const PacketHeader& header, float packet_size, Picoseconds now) {
+                                const PacketHeader& header, bool has_slot, float packet_size,
+                                Picoseconds now) {
   if (now - std::exchange(last_arrival_time_, now) > nic.profile->round_trip &&
       shares_.get_count() <= 1) {
     controller_.restart(now);
@@ -55,7 +56,7 @@ void RateGranter::record_stripe(const NicContext& nic, const Entry& entry,
   }
   // Among many senders, a released share covers the last stripes until the others learn of it.
   const bool has_share =
-      (entry.share.is_active && !entry.is_finishing) || has_many_senders(*nic.profile);
+      has_slot || (entry.share.is_active && !entry.is_finishing) || has_many_senders(*nic.profile);
   controller_.record_stripe(size, (header.flags & HeaderFlags::kIsRateLimited) != 0);
   if (!has_share &&
       is_short_write(*nic.profile, nic.profile->count_packets(header.data.write_size))) {

@@ -41,8 +41,9 @@ class RateGranter {
   [[nodiscard]] bool has_high_priority() const { return shares_.has_high_priority(); }
 
   // The first member of the data stripe `header` has arrived. Its members have `packet_size` bytes.
+  // `has_slot`: it has the ports to itself, by the SlotArbiter.
   void record_stripe(const NicContext& nic, const Entry& entry, const PacketHeader& header,
-                     float packet_size, Picoseconds now);
+                     bool has_slot, float packet_size, Picoseconds now);
   // Packets of a remote sender have arrived on `planes`.
   void record_planes(PlaneMask planes) { remote_planes_.record_deliveries(planes); }
   void record_outcomes(const NicContext& nic, PlaneMask usable_planes, const Outcomes& outcomes,
