@@ -204,6 +204,7 @@ class FabricClient {
 int main(int argument_count, char** arguments) {
   try {
     SPRAY_CHECK(argument_count == 4);
+    setenv("SPRAY_ON_PEER_FAILURE", "report", 1);
     spray::test::FabricClient(arguments[1], std::stoull(arguments[2]), std::stoull(arguments[3]))
         .exchange_messages();
   } catch (const std::exception& error) {

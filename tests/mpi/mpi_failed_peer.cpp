@@ -1,12 +1,13 @@
 // An MPI program that communicates after a fault, with the default error handler.
-// Usage: mpi_failed_peer duplicate|gather|send START_FILE
+// Usage: mpi_failed_peer duplicate|gather|persistent|send START_FILE
 //
-// The call is MPI_Comm_dup, MPI_Allgather or MPI_Send, and begins once START_FILE exists. The
+// The call is MPI_Comm_dup, MPI_Allgather, MPI_Testall or MPI_Send, and begins once START_FILE exists. The
 // receiver of MPI_Send calls MPI_Finalize once START_FILE has been removed.
 
 #include <mpi.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstdio>
 #include <filesystem>
@@ -37,6 +38,27 @@ void check_all_gather() {
                 MPI_COMM_WORLD);
   if (std::ranges::count(result, 1) != std::ssize(result)) {
     print_line("MPI_Allgather has a wrong result");
+  }
+}
+
+// MPI_Testall of Open MPI 4.1 drops the errors of persistent requests.
+void check_persistent_exchange() {
+  int rank = 0;
+  int rank_count = 1;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
+  const int peer = rank_count - 1 - rank;
+  const std::vector<int> source(kElementCount, 1);
+  std::vector<int> result(kElementCount);
+  std::array<MPI_Request, 2> requests{};
+  MPI_Recv_init(result.data(), kElementCount, MPI_INT, peer, 0, MPI_COMM_WORLD, requests.data());
+  MPI_Send_init(source.data(), kElementCount, MPI_INT, peer, 0, MPI_COMM_WORLD, &requests[1]);
+  MPI_Startall(2, requests.data());
+  for (int is_done = 0; is_done == 0;) {
+    MPI_Testall(2, requests.data(), &is_done, MPI_STATUSES_IGNORE);
+  }
+  if (result != source) {
+    print_line("MPI_Testall has a wrong result");
   }
 }
 
@@ -71,7 +93,7 @@ void exchange_last_message(const char* start_path) {
 int main(int argument_count, char** arguments) {
   MPI_Init(&argument_count, &arguments);
   if (argument_count != 3) {
-    print_line("usage: mpi_failed_peer duplicate|gather|send START_FILE");
+    print_line("usage: mpi_failed_peer duplicate|gather|persistent|send START_FILE");
     return 2;
   }
   check_all_gather();  // The first call of coll/han creates its communicators.
@@ -82,6 +104,8 @@ int main(int argument_count, char** arguments) {
   const std::string_view operation = arguments[1];
   if (operation == "gather") {
     check_all_gather();
+  } else if (operation == "persistent") {
+    check_persistent_exchange();
   } else if (operation == "send") {
     exchange_last_message(arguments[2]);
   } else {

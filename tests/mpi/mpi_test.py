@@ -20,7 +20,9 @@ PROGRAM = str(BUILD_DIRECTORY / "bin" / "spray")
 TORCH_PYTHON = os.environ.get("SPRAY_TORCH_PYTHON", "")
 TIMEOUT = 300
 STOP_TIMEOUT = 20
-FAILED_PEER_TIMEOUT = 30  # Six times libspray's default timeout.
+FAILED_PEER_TIMEOUT = 30  # Six times the SPRAY_TIMEOUT_MS of SlowFailedPeerTest.
+FAILURE_MESSAGE = "spray: error: an operation has failed"
+HAN_OPTIONS = ("--mca", "coll_han_priority", "100")  # Open MPI 5 selects han by default.
 
 
 class Program:
@@ -141,6 +143,7 @@ class SlowLostSendTest(MpiTestCase):
     """A rollback fails every rank's send, and no rank is waiting for that send's request."""
 
     def check_job_ends_with_error(self, operation: str, expected_error: str) -> None:
+        self.variables.setdefault("SPRAY_ON_PEER_FAILURE", "report")
         cluster = self.start_cluster("--workers=2")
         start_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "start"
         program = str(BUILD_DIRECTORY / "bin/mpi_lost_send")
@@ -168,56 +171,63 @@ class SlowLostSendTest(MpiTestCase):
     def test_receive_from_any_source(self) -> None:
         self.check_job_ends_with_error("receive", "MPI_Recv has failed")
 
+    def test_default_policy(self) -> None:
+        self.variables["SPRAY_ON_PEER_FAILURE"] = ""
+        self.check_job_ends_with_error("receive", FAILURE_MESSAGE)
+
     def test_injected_send(self) -> None:
         self.check_job_ends_with_error("inject", "fi_cq_read: Input/output error")
 
 
-class FailedPeerTestCase(MpiTestCase):
-    """Two hosts with two ranks each are partitioned before a collective call."""
+class PartitionTestCase(MpiTestCase):
+    """Two hosts with two ranks each are partitioned before an MPI call."""
 
-    def run_partitioned_job(self, operation: str, *options: str) -> tuple[int | None, str]:
-        """Returns the exit status and standard output. The status of a hung job is None."""
+    def start_partitioned_job(self, operation: str, *options: str) -> Program:
         self.hosts = [host for host in self.hosts[:2] for _ in range(2)]
-        del self.variables["SPRAY_TIMEOUT_MS"]
         start_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "start"
-        # A hung MPI_Comm_dup writes to standard error without a limit.
-        launcher = ("sh", "-c", 'exec "$@" 2>/dev/null', "sh")
         program = str(BUILD_DIRECTORY / "bin/mpi_failed_peer")
-        job = self.start_ranks("spray", *options, *launcher, program, operation, str(start_file))
-        # expectedFailure would hide a failed start, but does not apply to a cleanup.
-        self.addCleanup(lambda: self.assertTrue(start_file.exists(), "the job did not start"))
+        job = self.start_ranks("spray", *options, program, operation, str(start_file))
         for _ in self.hosts:
             job.wait_for_line("connected")
         for host in self.hosts[::2]:
             host.add_filter_rule("iifname != lo meta l4proto udp drop")
         start_file.touch()
-        try:
-            return job.process.wait(FAILED_PEER_TIMEOUT), job.wait_for_exit()
-        except subprocess.TimeoutExpired:
-            return None, ""
+        return job
+
+
+class SlowFailedPeerTest(PartitionTestCase):
+    """The partition outlasts the timeout. Open MPI would ignore the errors of most of these."""
 
     def check_job_ends_with_error(self, operation: str, *options: str) -> None:
-        status, output = self.run_partitioned_job(operation, *options)
+        self.variables["SPRAY_TIMEOUT_MS"] = "5000"
+        job = self.start_partitioned_job(operation, *options)
+        self.assertNotEqual(job.process.wait(FAILED_PEER_TIMEOUT), 0)
+        output = job.wait_for_exit()
         self.assertNotIn("wrong result", output)
-        self.assertNotIn(status, (None, 0))
+        self.assertIn(FAILURE_MESSAGE, output)
 
-
-class SlowFailedPeerTest(FailedPeerTestCase):
     def test_all_gather_without_han(self) -> None:
         self.check_job_ends_with_error("gather", "--mca", "coll", "^han")
 
-
-class SlowKnownIssueIgnoredErrorTest(FailedPeerTestCase):
-    """Open MPI ignores the errors of some internal requests."""
-
-    @unittest.expectedFailure
     def test_all_gather_with_han(self) -> None:
-        # Open MPI 5 selects han by default, and 4.1 only with a priority.
-        self.check_job_ends_with_error("gather", "--mca", "coll_han_priority", "100")
+        self.check_job_ends_with_error("gather", *HAN_OPTIONS)
 
-    @unittest.expectedFailure
     def test_duplicate_communicator(self) -> None:
         self.check_job_ends_with_error("duplicate")
+
+    def test_persistent_requests(self) -> None:
+        self.check_job_ends_with_error("persistent")
+
+
+class SlowOutageTest(PartitionTestCase):
+    def test_outage_of_eight_seconds_with_default_settings(self) -> None:
+        del self.variables["SPRAY_TIMEOUT_MS"]
+        job = self.start_partitioned_job("gather", *HAN_OPTIONS)
+        time.sleep(8)
+        self.assertIsNone(job.process.poll())
+        for host in self.hosts[::2]:
+            host.run_tool("nft flush table ip faults")
+        self.assertNotIn("wrong result", self.wait_for_success(job))
 
 
 class SlowFinalizeTest(MpiTestCase):

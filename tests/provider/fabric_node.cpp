@@ -11,6 +11,9 @@ namespace {
 
 std::vector<FabricNode*> open_nodes;
 
+// FabricNode reads error entries. failure_policy_test.cpp removes the variable in its processes.
+const int kPolicyResult = setenv("SPRAY_ON_PEER_FAILURE", "report", 1);
+
 }  // namespace
 
 void poll_until(const std::function<bool()>& is_done) {
@@ -26,7 +29,7 @@ InfoPointer make_hints(std::uint64_t capabilities) {
   // libfabric reads these in its first call. The filter keeps other providers from probing devices.
   static const bool is_configured = setenv("FI_PROVIDER_PATH", SPRAY_PROVIDER_DIRECTORY, 1) == 0 &&
                                     setenv("FI_PROVIDER", "spray", 1) == 0;
-  SPRAY_CHECK(is_configured);
+  SPRAY_CHECK(is_configured && kPolicyResult == 0);
   InfoPointer hints(fi_allocinfo());
   hints->caps = capabilities;
   hints->ep_attr->type = FI_EP_RDM;

@@ -1,6 +1,5 @@
 // Posted operations that must end without a later call, and the close.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <thread>
@@ -339,31 +338,21 @@ TEST_F(ProviderProgressTest, CloseAdvancesOtherEndpointsOfItsDomain) {
   EXPECT_TRUE(buffer_ == source_);
 }
 
-class KnownIssueProviderMemoryTest : public ProviderProgressTest {};
+TEST_F(ProviderProgressTest, AutomaticProgressNeedsNoCallOfTheTarget) {
+  const InfoPointer hints = make_hints();
+  hints->domain_attr->data_progress = FI_PROGRESS_AUTO;
+  InfoPointer info = find_info(*hints);
+  ASSERT_NE(info, nullptr);
+  EXPECT_EQ(info->domain_attr->data_progress, FI_PROGRESS_AUTO);
+  FabricNode target(std::move(info));
+  target.is_polled = false;
+  const std::uint64_t key = target.register_memory(source_, FI_REMOTE_READ);
 
-// A receiver that takes no message may be waiting for the sender out of band.
-TEST_F(KnownIssueProviderMemoryTest, SlowBuffersInjectedMessagesOnlyUpToTheLimit) {
-  constexpr std::size_t kSize = provider::kMaxInjectSize;
-  constexpr std::size_t kCount = 2 * provider::kMaxBufferedSize / kSize;
-  for (std::size_t index = 0; index < kCount; ++index) {
-    ASSERT_EQ(FabricNode::retry_post(
-                  [&] { return fi_inject(sender_.endpoint, source_.data(), kSize, address_); }),
-              0);
-  }
-  const std::uint64_t key = receiver_.register_memory({});
-  ASSERT_EQ(fi_inject_writedata(sender_.endpoint, "", 0, 0, address_, 0, key), 0);
-  ASSERT_EQ(receiver_.wait_for_entry().err, 0);  // The receiver has processed every message.
-  for (std::size_t index = 0; index < kCount; ++index) {
-    post_receive();
-  }
-
-  // A queue that has entries makes no progress, so it holds the messages that were buffered.
-  std::vector<fi_cq_tagged_entry> entries(kCount);
-  const ssize_t buffered_count = fi_cq_read(receiver_.queue, entries.data(), entries.size());
-  ASSERT_GT(buffered_count, 0);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LE(static_cast<std::size_t>(buffered_count) * kSize, provider::kMaxBufferedSize),
-      "kMaxBufferedSize");
+  ASSERT_EQ(fi_read(sender_.endpoint, buffer_.data(), buffer_.size(), nullptr,
+                    sender_.insert_peer(target), 0, key, nullptr),
+            0);
+  EXPECT_EQ(sender_.wait_for_entry().err, 0);
+  EXPECT_TRUE(buffer_ == source_);
 }
 
 }  // namespace

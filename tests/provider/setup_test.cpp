@@ -63,7 +63,6 @@ TEST(ProviderSetupTest, RefusesHintsThatItCannotSatisfy) {
       [](fi_info& hints) { hints.domain_attr->mr_key_size = 9; },
       [](fi_info& hints) { hints.addr_format = FI_SOCKADDR_IN; },
       [](fi_info& hints) { hints.domain_attr->mr_mode = FI_MR_LOCAL; },
-      [](fi_info& hints) { hints.domain_attr->data_progress = FI_PROGRESS_AUTO; },
       [](fi_info& hints) { hints.domain_attr->cq_data_size = 8; },
       [](fi_info& hints) { hints.tx_attr->msg_order = FI_ORDER_WAW; },
       [](fi_info& hints) { hints.tx_attr->iov_limit = 2; }};
@@ -72,6 +71,14 @@ TEST(ProviderSetupTest, RefusesHintsThatItCannotSatisfy) {
     changes[index](*hints);
     EXPECT_EQ(find_info(*hints), nullptr) << "change " << index;
   }
+}
+
+TEST(ProviderSetupTest, ReturnsTheTrafficClassThatItApplies) {
+  const InfoPointer hints = make_hints();
+  hints->tx_attr->tclass = FI_TC_LOW_LATENCY;
+  EXPECT_EQ(find_info(*hints)->tx_attr->tclass, FI_TC_LOW_LATENCY);
+  hints->tx_attr->tclass = fi_tc_dscp_set(46);
+  EXPECT_EQ(find_info(*hints)->tx_attr->tclass, FI_TC_BEST_EFFORT);
 }
 
 TEST(ProviderSetupTest, ReturnsAtLeastTheHints) {

@@ -14,20 +14,6 @@
 namespace spray::backend {
 namespace {
 
-struct IntegerOption {
-  const char* field;
-  const char* variable;
-  std::uint32_t minimum;
-  std::uint32_t maximum;
-};
-
-std::string resolve_text(const char* value, const char* variable, const char* default_value = "") {
-  if (value == nullptr || *value == '\0') {
-    value = std::getenv(variable);
-  }
-  return value == nullptr || *value == '\0' ? default_value : value;
-}
-
 std::optional<std::uint32_t> parse_integer(const IntegerOption& option, const char* value) {
   const std::string text = resolve_text(value, option.variable);
   if (text.empty()) {
@@ -45,13 +31,20 @@ std::optional<std::uint32_t> parse_integer(const IntegerOption& option, const ch
   return result;
 }
 
+}  // namespace
+
+std::string resolve_text(const char* value, const char* variable, const char* default_value) {
+  if (value == nullptr || *value == '\0') {
+    value = std::getenv(variable);
+  }
+  return value == nullptr || *value == '\0' ? default_value : value;
+}
+
 std::uint32_t resolve_integer(const IntegerOption& option, std::uint32_t value,
                               std::uint32_t default_value) {
   return parse_integer(option, value == 0 ? "" : std::to_string(value).c_str())
       .value_or(default_value);
 }
-
-}  // namespace
 
 Options resolve_options(const spray_options& options) {
   constexpr std::uint32_t kMaxPort = 65'536 - kMaxUdpPlaneCount;

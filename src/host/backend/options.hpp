@@ -24,6 +24,19 @@ struct Options {
   std::uint32_t send_thread_count = 1;
 };
 
+struct IntegerOption {
+  const char* field;
+  const char* variable;
+  std::uint32_t minimum;
+  std::uint32_t maximum;
+};
+
+// These return `value` unless it is null, empty or 0, or else that of the environment variable, or
+// else `default_value`. An integer outside the range of `option` throws InputError.
+std::string resolve_text(const char* value, const char* variable, const char* default_value = "");
+std::uint32_t resolve_integer(const IntegerOption& option, std::uint32_t value,
+                              std::uint32_t default_value);
+
 // Throws InputError if a field of `options` or an environment variable is invalid.
 Options resolve_options(const spray_options& options);
 

@@ -1,5 +1,7 @@
 #include "host/provider/channel.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -168,6 +170,7 @@ void Channel::handle_peer_status(PeerStatus status) {
 
 void Channel::handle_records(std::size_t offset, std::size_t size) {
   SPRAY_CHECK(receive_ring_.has_value());
+  const std::size_t earlier_buffered_size = matcher_.get_buffered_size();
   for (auto bytes = receive_ring_->consume_bytes(offset, size); !bytes.empty();) {
     const Record record = take_record(bytes);
     if (record.header.kind == RecordKind::kGrant) {
@@ -177,6 +180,21 @@ void Channel::handle_records(std::size_t offset, std::size_t size) {
     } else {
       handle_message(record);
     }
+  }
+  if (matcher_.get_buffered_size() > earlier_buffered_size && !has_failed()) {
+    check_buffer_limit();
+  }
+}
+
+void Channel::check_buffer_limit() const {
+  const std::size_t limit = context_.settings.buffer_limit;
+  if (matcher_.get_buffered_size() > context_.peer_count * kMaxBufferedSize + limit) {
+    const std::string cause = fmt::format(
+        "messages without a matching receive exceed {} MiB (SPRAY_BUFFER_LIMIT_MIB) and {} MiB for "
+        "each of {} peers; post the receives earlier, or raise that limit",
+        limit >> 20, kMaxBufferedSize >> 20, context_.peer_count);
+    context_.settings.handle_failure(cause);
+    throw RunError(cause);
   }
 }
 
@@ -276,7 +294,7 @@ void Channel::fail_waiting_operations(spray_write_status status) {
   receiver_.fail_receives(status);
   reads_.fail_reads(status);
   for (const Operation& receive : matcher_.take_receives(peer_)) {
-    context_.receive_completions.push_back(make_status_entry(receive, status));
+    context_.receive_completions.push_back(context_.end_operation(receive, status));
   }
 }
 

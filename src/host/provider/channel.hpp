@@ -119,6 +119,8 @@ class Channel {
   void handle_peer_status(PeerStatus status);
   void handle_records(std::size_t offset, std::size_t size);
   void handle_message(Record message);
+  // Throws RunError if the endpoint buffers more than EndpointSettings::buffer_limit allows.
+  void check_buffer_limit() const;
   void release_ring_if_due();
   void fail_waiting_operations(spray_write_status status);
 

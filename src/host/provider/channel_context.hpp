@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "host/provider/operation.hpp"
+#include "host/provider/settings.hpp"
 
 namespace spray::provider {
 
@@ -18,6 +19,7 @@ struct ChannelContext {
   Endpoint& endpoint;
   CompletionList& transmit_completions;
   CompletionList& receive_completions;
+  EndpointSettings settings = {};
   std::unordered_map<spray_key, std::shared_ptr<ReadableRegion>> readable_regions = {};
   std::size_t peer_count = 1;       // An estimate, for the size of a new ring.
   std::size_t transmit_count = 0;   // Outstanding sends, writes and reads.
@@ -25,6 +27,11 @@ struct ChannelContext {
   std::size_t write_count = 0;      // Outstanding writes of libspray.
   bool is_closing = false;
   int close_error = 0;  // Of the last unobserved transmit that has failed while `is_closing`.
+
+  // Returns the entry of an operation that has ended with `status`. Every peer failure reaches the
+  // application through this function, which applies EndpointSettings::handle_failure.
+  [[nodiscard]] fi_cq_err_entry end_operation(const Operation& operation,
+                                              spray_write_status status) const;
 };
 
 }  // namespace spray::provider

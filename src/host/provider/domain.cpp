@@ -63,11 +63,13 @@ int register_attributes(fid* domain, const fi_mr_attr* attributes, std::uint64_t
 
 }  // namespace
 
-int Domain::open_domain(fid_fabric* fabric, fi_info* /*info*/, fid_domain** output, void* context) {
-  return open_object<Domain>(output, Fabric::convert_handle(fabric), context);
+int Domain::open_domain(fid_fabric* fabric, fi_info* info, fid_domain** output, void* context) {
+  const bool has_automatic_progress = info != nullptr && info->domain_attr != nullptr &&
+                                      info->domain_attr->data_progress == FI_PROGRESS_AUTO;
+  return open_object<Domain>(output, Fabric::convert_handle(fabric), has_automatic_progress, context);
 }
 
-Domain::Domain(Fabric& fabric, void* context) : Object(FI_CLASS_DOMAIN, context), fabric_(fabric) {
+Domain::Domain(Fabric& fabric, bool has_automatic_progress, void* context) : Object(FI_CLASS_DOMAIN, context), fabric_(fabric), has_automatic_progress_(has_automatic_progress) {
   static fi_ops_domain operations = {.size = sizeof(fi_ops_domain),
                                      .av_open = AddressVector::open_vector,
                                      .cq_open = CompletionQueue::open_queue,
@@ -92,6 +94,9 @@ void Domain::add_messenger(Messenger& messenger, const AddressVector& address_ve
   }
   messenger.expect_peers(peer_count_);
   endpoints_.push_back({&messenger, &address_vector});
+  if (has_automatic_progress_) {
+    progress_thread_.request_poll();
+  }
 }
 
 void Domain::remove_messenger(Messenger& messenger) {
@@ -161,7 +166,7 @@ bool Domain::make_background_progress() {
   bool has_completion = false;
   for (const EnabledEndpoint& endpoint : endpoints_) {
     run_operation([&] {
-      has_completion |= endpoint.messenger->needs_progress() && endpoint.messenger->make_progress();
+      has_completion |= (has_automatic_progress_ || endpoint.messenger->needs_progress()) && endpoint.messenger->make_progress();
       return 0;
     });
   }

@@ -134,7 +134,7 @@ bool satisfies_hint(const fi_ep_attr& offer, const fi_ep_attr& hint) {
 
 bool satisfies_hint(const fi_domain_attr& offer, const fi_domain_attr& hint) {
   return (hint.name == nullptr || is_provider_name(hint.name)) &&
-         hint.data_progress != FI_PROGRESS_AUTO && hint.cq_data_size <= offer.cq_data_size &&
+         hint.cq_data_size <= offer.cq_data_size &&
          hint.cq_cnt <= offer.cq_cnt && hint.ep_cnt <= offer.ep_cnt && hint.max_ep_tx_ctx <= 1 &&
          hint.max_ep_rx_ctx <= 1 && hint.max_ep_stx_ctx == 0 && hint.max_ep_srx_ctx == 0 &&
          hint.mr_key_size <= sizeof(std::uint64_t) && hint.tx_ctx_cnt <= offer.tx_ctx_cnt &&
@@ -179,7 +179,11 @@ bool apply_hints(const fi_info& hints, fi_info& info) {
   info.caps = select_capabilities(hints.caps);
   if (hints.tx_attr != nullptr) {
     info.tx_attr->op_flags = hints.tx_attr->op_flags;
-    info.tx_attr->tclass = hints.tx_attr->tclass;
+    // The transport has two priorities, and sets no DSCP.
+    if (hints.tx_attr->tclass != FI_TC_UNSPEC) {
+      info.tx_attr->tclass =
+          hints.tx_attr->tclass == FI_TC_LOW_LATENCY ? FI_TC_LOW_LATENCY : FI_TC_BEST_EFFORT;
+    }
   }
   if (hints.rx_attr != nullptr) {
     info.rx_attr->op_flags = hints.rx_attr->op_flags;
@@ -192,6 +196,9 @@ bool apply_hints(const fi_info& hints, fi_info& info) {
     supported_modes = domain->mr_mode;
     if (domain->control_progress != FI_PROGRESS_UNSPEC) {
       info.domain_attr->control_progress = domain->control_progress;
+    }
+    if (domain->data_progress == FI_PROGRESS_AUTO) {
+      info.domain_attr->data_progress = FI_PROGRESS_AUTO;
     }
     if (domain->threading != FI_THREAD_UNSPEC) {
       info.domain_attr->threading = domain->threading;

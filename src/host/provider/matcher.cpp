@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/provider/limits.hpp"
+
 namespace spray::provider {
 namespace {
 
@@ -17,6 +19,7 @@ void Matcher::add_receive(const Operation& receive, SourceFilter source) {
 }
 
 void Matcher::add_message(UnexpectedMessage message) {
+  buffered_size_ += compute_buffered_size(message.payload.size());
   const auto position = messages_.insert(messages_.end(), std::move(message));
   messages_by_source_[{position->source, position->sequence}] = position;
 }
@@ -89,6 +92,7 @@ UnexpectedMessage Matcher::take_message(const UnexpectedMessage& message) {
   const auto position = messages_by_source_.extract({message.source, message.sequence}).mapped();
   UnexpectedMessage result = std::move(*position);
   messages_.erase(position);
+  buffered_size_ -= compute_buffered_size(result.payload.size());
   return result;
 }
 

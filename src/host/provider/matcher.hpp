@@ -37,6 +37,9 @@ class Matcher {
 
   [[nodiscard]] bool has_any_receive() const { return !receives_.empty(); }
 
+  // The sum of compute_buffered_size over the unexpected messages.
+  [[nodiscard]] std::size_t get_buffered_size() const { return buffered_size_; }
+
   // Returns null if no message matches.
   [[nodiscard]] const UnexpectedMessage* find_message(const Operation& receive,
                                                       SourceFilter source) const;
@@ -52,6 +55,7 @@ class Matcher {
 
   ReceiveMap receives_;
   std::uint64_t next_receive_number_ = 0;
+  std::size_t buffered_size_ = 0;
   MessageList messages_;  // In the order of arrival.
   std::map<std::pair<spray_peer, std::uint64_t>, MessageList::iterator> messages_by_source_;
 };

@@ -150,7 +150,7 @@ void MessageReceiver::fail_receives(spray_write_status status) {
     PendingCompletion& completion = pending_completions_[receive.sequence];
     completion.is_ready = true;
     if (receive.operation) {
-      completion.entry.emplace(make_status_entry(*receive.operation, status)).tag =
+      completion.entry.emplace(context_.end_operation(*receive.operation, status)).tag =
           receive.message_tag;
     }
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "host/backend/options.hpp"
 #include "host/provider/object.hpp"
 
 namespace spray::provider {
@@ -13,9 +12,6 @@ constexpr std::chrono::milliseconds kLivenessPeriod{500};
 
 // The longest poll of a call that waits, between two checks of its condition.
 constexpr std::chrono::milliseconds kWaitPeriod{10};
-
-// A short timeout of libspray says nothing of how long a live peer computes between two polls.
-constexpr std::chrono::milliseconds kMinLingerTimeout{5000};
 
 // For the rest of a longer poll this process was suspended, and its peers may have been too.
 constexpr std::chrono::milliseconds kMaxCountedPollTime = 2 * kWaitPeriod;
@@ -38,15 +34,12 @@ class EntryDiscarder {
 
 }  // namespace
 
-Messenger::Messenger(const spray_options& options, CompletionList& transmit_completions,
-                     CompletionList& receive_completions, ProgressThread& progress_thread,
-                     bool has_directed_receive)
-    : endpoint_(std::in_place, options),
-      context_{*endpoint_, transmit_completions, receive_completions},
+Messenger::Messenger(const EndpointSettings& settings, CompletionList& transmit_completions,
+                     CompletionList& receive_completions, ProgressThread& progress_thread)
+    : endpoint_(std::in_place, settings.options),
+      context_{*endpoint_, transmit_completions, receive_completions, settings},
       contact_region_(endpoint_->register_memory({})),
-      progress_thread_(progress_thread),
-      linger_timeout_(std::max(backend::resolve_options(options).timeout, kMinLingerTimeout)),
-      has_directed_receive_(has_directed_receive) {
+      progress_thread_(progress_thread) {
   endpoint_->defer_acknowledgements();
 }
 
@@ -85,7 +78,7 @@ int Messenger::finish_operations(const std::function<void()>& poll_other_endpoin
 
 // A channel with unobserved work keeps its regions: a rejected write would fail the peer's side,
 // which would then reject that work. While a write is outstanding, libspray's timeout applies, so
-// only the rest of the time counts towards `linger_timeout_`.
+// only the rest of the time counts towards `linger_timeout`.
 void Messenger::linger_before_close(const std::function<void()>& poll_other_endpoints) {
   using Clock = std::chrono::steady_clock;
   struct PeerWait {
@@ -112,7 +105,7 @@ void Messenger::linger_before_close(const std::function<void()>& poll_other_endp
       } else if (!channel.has_outstanding_writes()) {
         wait.idle_time += poll_time;
       }
-      if (wait.idle_time >= linger_timeout_) {
+      if (wait.idle_time >= context_.settings.linger_timeout) {
         channel.fail_channel(SPRAY_WRITE_TIMEOUT);
         schedule_channel(channel);
       }
@@ -219,7 +212,7 @@ void Messenger::peek_message(const Operation& receive, const Name* source, std::
         filter ? channels_.at(*filter).get_failure() : take_undirected_failure();
     context_.receive_completions.push_back(failure == SPRAY_WRITE_OK
                                                ? make_entry(receive, FI_ENOMSG)
-                                               : make_status_entry(receive, failure));
+                                               : context_.end_operation(receive, failure));
     if (filter) {
       get_channel(*filter).record_empty_peek();
     }
@@ -286,7 +279,8 @@ Channel& Messenger::get_channel(spray_peer peer) {
 spray_peer Messenger::connect_peer(const Name& name) {
   try {
     return endpoint_->connect_peer(name.expand_address());
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    context_.settings.handle_failure(error.what());
     drain_completions();
     flush_channels();
     const auto has_key = [&](const auto& entry) {
@@ -326,7 +320,7 @@ SourceFilter Messenger::make_filter(const Name* source) {
 }
 
 spray_write_status Messenger::take_undirected_failure() {
-  if (!has_directed_receive_ || failed_sources_.empty()) {
+  if (!context_.settings.has_directed_receive || failed_sources_.empty()) {
     return SPRAY_WRITE_OK;
   }
   const spray_write_status failure = channels_.at(*failed_sources_.begin()).get_failure();
@@ -361,7 +355,7 @@ void Messenger::flush_channels() {
       matcher_.has_receive({}) ? take_undirected_failure() : SPRAY_WRITE_OK;
   if (failure != SPRAY_WRITE_OK) {
     for (const Operation& receive : matcher_.take_receives({})) {
-      context_.receive_completions.push_back(make_status_entry(receive, failure));
+      context_.receive_completions.push_back(context_.end_operation(receive, failure));
     }
   }
   if (std::exchange(has_deferred_acknowledgements_, false)) {
@@ -393,7 +387,10 @@ std::size_t Messenger::handle_completions(std::chrono::nanoseconds timeout) {
   std::span<const spray_completion> completions;
   try {
     completions = endpoint_->poll_completions(buffer, timeout);
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (!context_.is_closing) {
+      context_.settings.handle_failure(error.what());
+    }
     if (!std::exchange(endpoint_failure_, std::current_exception())) {
       for (auto& [peer, channel] : channels_) {
         channel.fail_channel();

@@ -17,12 +17,9 @@ namespace spray::provider {
 // application must retry.
 class Messenger {
  public:
-  // Both lists and `progress_thread` must outlive the messenger. With `has_directed_receive`, a
-  // receive without a source depends on every peer, and fails if one has. Otherwise it is a buffer
-  // that never fails.
-  Messenger(const spray_options& options, CompletionList& transmit_completions,
-            CompletionList& receive_completions, ProgressThread& progress_thread,
-            bool has_directed_receive);
+  // Both lists and `progress_thread` must outlive the messenger.
+  Messenger(const EndpointSettings& settings, CompletionList& transmit_completions,
+            CompletionList& receive_completions, ProgressThread& progress_thread);
   Messenger(const Messenger&) = delete;
   Messenger& operator=(const Messenger&) = delete;
   ~Messenger();
@@ -38,6 +35,7 @@ class Messenger {
   void close_endpoint(std::unique_lock<std::mutex>& domain_lock);
 
   [[nodiscard]] Name get_name() const;
+  [[nodiscard]] const EndpointSettings& get_settings() const { return context_.settings; }
 
   // `access` has FI_REMOTE_READ, FI_REMOTE_WRITE or both.
   void expose_region(spray_key key, std::span<std::byte> memory, std::uint64_t access);
@@ -119,10 +117,8 @@ class Messenger {
   std::vector<Channel*> unflushed_channels_;  // May have duplicates.
   std::set<spray_peer> pending_channels_;     // Those for which Channel::needs_progress holds.
   ProgressThread& progress_thread_;
-  std::chrono::milliseconds linger_timeout_;
   std::exception_ptr endpoint_failure_;
   bool has_deferred_acknowledgements_ = false;
-  bool has_directed_receive_;
   std::set<spray_peer> failed_sources_;   // The channels for which is_failed_source holds.
   std::set<spray_peer> blocked_senders_;  // Those for which is_sender_blocked holds.
   StallDetector stall_detector_;

@@ -21,8 +21,7 @@ fi_cq_err_entry make_status_entry(const Operation& operation, spray_write_status
   entry.prov_errno = status;
   // The application tracks no request for such an operation, and the entry identifies none. Open
   // MPI dereferences the context of every error entry, but reports an error of fi_cq_read.
-  const bool is_peer_failure = status == SPRAY_WRITE_TIMEOUT || status == SPRAY_WRITE_HOST_CRASHED;
-  if (is_peer_failure && operation.context == nullptr && !operation.reports_success) {
+  if (is_peer_failure(status) && operation.context == nullptr && !operation.reports_success) {
     entry.flags |= kFailsQueueRead;
   }
   return entry;

@@ -52,10 +52,15 @@ struct RmaTarget {
   std::uint64_t offset = 0;
 };
 
+constexpr bool is_peer_failure(spray_write_status status) {
+  return status == SPRAY_WRITE_TIMEOUT || status == SPRAY_WRITE_HOST_CRASHED;
+}
+
 // `error` is a positive libfabric code, or 0.
 fi_cq_err_entry make_entry(const Operation& operation, int error = 0);
 
-// The entry of an operation that ended with the transport's `status`.
+// The entry of an operation that ended with the transport's `status`. For
+// ChannelContext::end_operation.
 fi_cq_err_entry make_status_entry(const Operation& operation, spray_write_status status);
 
 // Describes the whole of `message`, whatever the size of the operation's buffer.

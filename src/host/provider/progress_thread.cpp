@@ -13,11 +13,12 @@ namespace {
 constexpr std::chrono::microseconds kMinPollPeriod{500};
 constexpr std::chrono::microseconds kFirstPollPeriod{20'000};
 constexpr std::chrono::microseconds kMaxPollPeriod{500'000};
+constexpr std::chrono::microseconds kMaxContinuousPollPeriod{5000};
 
 }  // namespace
 
-ProgressThread::ProgressThread(std::function<bool()> poll)
-    : thread_(backend::start_library_thread(
+ProgressThread::ProgressThread(std::function<bool()> poll, bool is_continuous)
+    : is_continuous_(is_continuous), thread_(backend::start_library_thread(
           "spray-provider", [this, function = std::move(poll)] { run_thread(function); })) {}
 
 ProgressThread::~ProgressThread() {
@@ -45,16 +46,17 @@ void ProgressThread::run_thread(const std::function<bool()>& poll) {
       period = kFirstPollPeriod;
     }
     state_change_.wait(lock, [this] { return is_poll_requested_ || is_stopping_; });
+    period = std::min(period, is_continuous_ ? kMaxContinuousPollPeriod : kMaxPollPeriod);
     if (state_change_.wait_for(lock, period, [this] { return is_stopping_; })) {
       return;
     }
     if (has_application_polled_.exchange(false, std::memory_order_relaxed)) {
-      period = std::clamp(2 * period, kFirstPollPeriod, kMaxPollPeriod);
+      period = std::max(2 * period, kFirstPollPeriod);
       continue;
     }
-    is_poll_requested_ = false;
+    is_poll_requested_ = is_continuous_;
     lock.unlock();
-    period = poll() ? kMinPollPeriod : std::min(2 * period, kMaxPollPeriod);
+    period = poll() ? kMinPollPeriod : 2 * period;
     lock.lock();
   }
 }

@@ -13,7 +13,8 @@ namespace spray::provider {
 class ProgressThread {
  public:
   // `poll` runs on the thread, must not throw, and returns whether it handled a completion.
-  explicit ProgressThread(std::function<bool()> poll);
+  // With `is_continuous`, the first request lasts for ever, and the period is short.
+  ProgressThread(std::function<bool()> poll, bool is_continuous);
   ProgressThread(const ProgressThread&) = delete;
   ProgressThread& operator=(const ProgressThread&) = delete;
   ~ProgressThread();
@@ -26,6 +27,7 @@ class ProgressThread {
  private:
   void run_thread(const std::function<bool()>& poll);
 
+  bool is_continuous_;
   std::atomic<bool> has_application_polled_ = false;
   std::mutex mutex_;  // Guards the changes of the next two members.
   std::atomic<bool> is_poll_requested_ = false;

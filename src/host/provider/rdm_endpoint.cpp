@@ -2,7 +2,6 @@
 
 #include <rdma/fi_cm.h>
 
-#include <cstdlib>
 #include <limits>
 #include <memory>
 
@@ -51,7 +50,8 @@ RdmEndpoint::RdmEndpoint(Domain& domain, const fi_info& info, void* context)
     : Object(FI_CLASS_EP, context, kOperations),
       domain_(domain),
       source_(read_source_address(info)),
-      has_directed_receive_((info.caps & FI_DIRECTED_RECV) != 0) {
+      has_directed_receive_((info.caps & FI_DIRECTED_RECV) != 0),
+      has_high_priority_(info.tx_attr != nullptr && info.tx_attr->tclass == FI_TC_LOW_LATENCY) {
   static fi_ops_ep operations = {.size = sizeof(fi_ops_ep),
                                  .cancel = cancel_operation,
                                  .getopt = [](auto...) { return -FI_ENOPROTOOPT; },
@@ -137,14 +137,14 @@ int RdmEndpoint::enable_endpoint() {
   if (!address_vector_ || (!transmit_.queue && !receive_.queue)) {
     return address_vector_ ? -FI_ENOCQ : -FI_ENOAV;
   }
-  spray_options options{};
-  // The variable can name an address for each plane, which the node cannot.
-  options.addresses = std::getenv("SPRAY_ADDRESSES") == nullptr ? source_.node.data() : nullptr;
+  EndpointSettings settings = EndpointSettings::read_environment(source_.node.data());
+  settings.has_directed_receive = has_directed_receive_;
+  settings.has_high_priority = has_high_priority_;
   const auto get_completions = [this](const Direction& direction) -> CompletionList& {
     return direction.queue ? (*direction.queue)->get_entries() : unbound_completions_;
   };
-  messenger_.emplace(options, get_completions(transmit_), get_completions(receive_),
-                     domain_->get_progress_thread(), has_directed_receive_);
+  messenger_.emplace(settings, get_completions(transmit_), get_completions(receive_),
+                     domain_->get_progress_thread());
   try {
     domain_->add_messenger(*messenger_, **address_vector_);
   } catch (...) {
@@ -212,9 +212,18 @@ std::optional<Operation> RdmEndpoint::Direction::make_operation(const fi_msg_tag
   return operation;
 }
 
+template <typename Function>
+ssize_t RdmEndpoint::run_post(Function function) {
+  const ssize_t result = run_operation(function);
+  if (result == -FI_ENOMEM && messenger_) {
+    messenger_->get_settings().handle_failure("no memory is left to post an operation");
+  }
+  return result;
+}
+
 ssize_t RdmEndpoint::post_receive(const fi_msg_tagged& message, std::uint64_t kind,
                                   std::uint64_t flags) {
-  return run_operation([&] {
+  return run_post([&] {
     const auto lock = domain_->lock_objects();
     if (!messenger_ || !receive_.queue) {
       return -FI_EOPBADSTATE;
@@ -243,7 +252,7 @@ ssize_t RdmEndpoint::post_receive(const fi_msg_tagged& message, std::uint64_t ki
 
 ssize_t RdmEndpoint::post_transmit(const fi_msg_tagged& message, std::uint64_t kind,
                                    std::uint64_t flags, const fi_rma_iov* target) {
-  return run_operation([&] {
+  return run_post([&] {
     const auto lock = domain_->lock_objects();
     if (!messenger_ || !transmit_.queue) {
       return -FI_EOPBADSTATE;

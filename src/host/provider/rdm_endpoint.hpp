@@ -51,10 +51,14 @@ class RdmEndpoint : public Object<RdmEndpoint, fid_ep> {
   static const fi_ops kOperations;
 
   int enable_endpoint();
+  // run_operation for a post. A lack of memory loses the message, like a failed peer.
+  template <typename Function>
+  ssize_t run_post(Function function);
 
   Reference<Domain> domain_;
   SourceAddress source_;
   bool has_directed_receive_;
+  bool has_high_priority_;
   std::optional<Reference<AddressVector>> address_vector_;
   Direction transmit_;
   Direction receive_;

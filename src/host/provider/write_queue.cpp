@@ -81,7 +81,7 @@ void WriteQueue::finish_transmit(const Operation& operation, spray_write_status 
   has_lost_transmit_ |= status != SPRAY_WRITE_OK && status == failure_;
   unobserved_count_ -= operation.is_unobserved() ? 1 : 0;
   if (status != SPRAY_WRITE_OK || operation.reports_success) {
-    context_.transmit_completions.push_back(make_status_entry(operation, status));
+    context_.transmit_completions.push_back(context_.end_operation(operation, status));
   }
   if (status != SPRAY_WRITE_OK && context_.is_closing && operation.is_unobserved()) {
     context_.close_error = context_.transmit_completions.back().err;
@@ -120,7 +120,10 @@ bool WriteQueue::post_rma_write(const Operation& operation, RmaTarget target) {
   entry.operations.push_back(operation);
   try {
     flush_entries();
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (error.get_result() != SPRAY_ERROR_INVALID_ARGUMENT) {
+      context_.settings.handle_failure(error.what());
+    }
     deferred_entries_.pop_back();
     last_irrevocable_number_ = std::min(last_irrevocable_number_, get_last_number());
     throw;
@@ -172,6 +175,7 @@ void WriteQueue::post_deferred_entries() {
   auto entry = deferred_entries_.begin();
   for (; writes.size() < count; ++entry) {
     spray_write& write = writes.emplace_back(entry->write);
+    write.flags |= context_.settings.has_high_priority ? SPRAY_WRITE_HIGH_PRIORITY : 0;
     if (!entry->staged_bytes.empty()) {
       write.source = entry->staged_bytes.data();
       write.size = entry->staged_bytes.size();
