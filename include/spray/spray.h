@@ -38,7 +38,7 @@ typedef enum spray_result {
 
 typedef enum spray_write_status {
   SPRAY_WRITE_OK = 0,        /* Every byte is in the peer's memory. */
-  SPRAY_WRITE_TIMEOUT,       /* The peer did not answer for the timeout. */
+  SPRAY_WRITE_TIMEOUT,       /* The peer has ended, or did not answer for the timeout. */
   SPRAY_WRITE_INVALID_KEY,   /* The peer has no region with this key. */
   SPRAY_WRITE_OUT_OF_BOUNDS, /* The range is not inside the region. */
   SPRAY_WRITE_FLUSHED,       /* An earlier write to this peer failed. */
@@ -150,8 +150,8 @@ SPRAY_EXPORT spray_result spray_open_endpoint(const spray_options* options,
                                               spray_endpoint** endpoint);
 
 /* Revokes all regions and abandons outstanding writes: the library touches none of their memory
- * after this call. `endpoint` may be NULL. On UDP the call takes at most 500 ms, or up to the
- * timeout while a peer keeps asking for the acknowledgement of placed data. */
+ * after this call. `endpoint` may be NULL. On UDP the call waits until each recent sender has its
+ * last acknowledgement: for a round trip, or up to the timeout if one is stopped or cut off. */
 SPRAY_EXPORT void spray_close_endpoint(spray_endpoint* endpoint);
 
 SPRAY_EXPORT spray_result spray_get_address(spray_endpoint* endpoint, spray_address* address);

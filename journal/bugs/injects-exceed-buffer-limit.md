@@ -1,4 +1,4 @@
-# A receiver buffered unmatched injects without limit (fixed as far as possible)
+# A receiver buffered unmatched injects without limit
 
 A cost of [the fix for injects that were lost at a close](returned-send-needs-later-call.md). 0.2.0 buffered at most 4 MiB of one peer's payloads, and kept the rest at the sender.
 
@@ -49,3 +49,12 @@ Bounded memory, no hang and no error exclude each other for the program above. C
 - A correct program with 3 GiB of pending `MPI_Isend` calls of 8 KiB was aborted, as an independent test of the fix found (`mpi-isend-backlog-aborts`).
 
 So the extensions have no limit again, and such a receiver can run out of memory. Test: `ProviderBufferWindowTest.EveryExtensionAdmitsInjects`.
+
+## Resolution
+
+The limit is back, since both objections have an answer. Its error [ends the process](../failure-policy.md), so `coll/han` cannot ignore it. It is 4 GiB, above the program with 3 GiB, and `SPRAY_BUFFER_LIMIT_MIB` raises it.
+
+The receiver enforces it over all peers, because the memory is the receiver's: a limit for each sender would grow with the job. Each peer adds its 4 MiB, which flow control grants without asking.
+A share of the machine's memory was the alternative. It bounds nothing with many ranks on a host, and a program would fail on some machines only.
+
+`ProviderMemoryTest` replaces the expected failure, which required 4 MiB without an error, and so a hang of the program above.

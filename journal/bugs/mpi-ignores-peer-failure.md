@@ -1,4 +1,4 @@
-# Open MPI returns wrong results or hangs after a peer has failed (open)
+# Open MPI returns wrong results or hangs after a peer has failed
 
 - **Found by** an independent test of the clients (`mpi-collective-wrong-result`, `mpi-ignored-peer-failure`). 0.2.0 has the wrong all-gather too.
 - **How it shows.** After an outage of 8 s between two hosts with two ranks each, Open MPI 5.0.11's `MPI_Allgather` returns `MPI_SUCCESS` with wrong data, and the job exits with 0. `MPI_Allreduce` gives wrong sums,
@@ -34,3 +34,7 @@ A variable that turns on the first variant would leave the default wrong.
 
 The documented environment has `OMPI_MCA_coll=^han`, which is a workaround for the collectives alone. `mpi.SlowFailedPeerTest` checks it.
 `mpi.SlowKnownIssueIgnoredErrorTest` expects the wrong all-gather, with 4.1.4's han, and the hang of `MPI_Comm_dup`.
+
+## Resolution
+
+The provider now waits as long as TCP and then ends the process: [failure-policy.md](../failure-policy.md). The tests above are `mpi.SlowFailedPeerTest`.

@@ -11,3 +11,7 @@
 - **Still open.** If both directions fail between the data and its ACK, the receiver hears nothing. That is also what a satisfied sender that has exited looks like, so a wait for a confirmation would add a timeout to every close after a peer's exit.
   Expected failure: `KnownIssueCloseTest`.
 - **Tests.** `mpi.SlowFinalizeTest`, `CloseTest.SlowCloseAnswersPeerThatLacksAcknowledgement`, `CloseTest.DoesNotWaitForPeerWithUnplacedData`, `ProviderLossTest.SlowCloseWaitsForSenderWithoutBlockingItsDomain`.
+
+## Resolution
+
+[A handshake](../udp-silent-peers.md#close) has replaced the inference from the sender's queries. The expected failures are ordinary tests of `CloseTest`.

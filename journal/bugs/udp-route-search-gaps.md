@@ -5,3 +5,7 @@
   Test: `RouteSearchTest.SlowReceiverWithLongTimeoutRepliesInTime`.
 - **An MTU black hole while no plane works in both directions (open).** The plane on which a probe's reply arrives identifies the tested plane, so no round ends. A fix needs a new field in the reply, and was not tried.
   Expected failure: `KnownIssueRouteSearchTest`.
+
+## Resolution
+
+An MTU probe now names its plane in a reserved byte, and its reply takes any working route. `RouteSearchTest.SlowCrossesMtuBlackHoleOnOneWayPlanes` completes in 1.5 s.

@@ -1,4 +1,4 @@
-# Control packets filled a slow UDP port, and writes timed out (fixed up to about 160 senders)
+# Control packets filled a slow UDP port, and writes timed out
 
 - **Found by** independent tests of the clients: `udp-slow-bottleneck-incast-collapse`, `udp-policer-mtu-probe-collapse` and `udp-slow-peer-beside-fast-peer`.
 - **How it showed.** 64 senders wrote 16 KiB each through 10 Mbit/s with a queue of 256 KiB. 39 writes failed, and over 40 senders warned of an MTU black hole that did not exist.
@@ -23,3 +23,16 @@
 - **Cost.** After a black hole on one plane, the others carry fragments until their retest returns.
 - **Still open.** 160 senders pass, but with 256 two thirds of the writes fail: `network.SlowKnownIssueUdpBottleneckTest`. A policer still causes the false warning, in 46 of 48 senders, and a full queue in a few.
 - **Test.** `network.SlowUdpBottleneckTest`.
+
+## Resolution
+
+A capture of 384 senders showed a congestion collapse: under 2% of the port carried data. Nothing slowed down when a peer answered but no data passed, where TCP backs off exponentially.
+
+| 384 senders, 768 writes of 8 KiB; one run each | Failures | Data, kB/s of 1,250 | The largest other share |
+| --- | ---: | --- | --- |
+| Before | 624 | 4 to 16 | Queries and their replies, 60% |
+| Queries back off to half of the stall, up to 8 round trips of a probe | 534 | 16 to 62 | MTU probes and route searches, 55% |
+| + neither of those before a stall of 32 such round trips, while the peer answers | 0 | 280 to 820 | ACKs, 23% |
+
+Both are multiples of a measured round trip, so a fast path without a queue behaves as before. The wrong guess was that the backoff would suffice: the probes took what it freed.
+The 128 senders now need 4.6 s in place of 8 to 9. The cost: on a long path an MTU black hole is found up to 32 round trips later, at most a timeout. Test: `network.SlowUdpCollapseTest`.

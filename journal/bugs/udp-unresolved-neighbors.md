@@ -20,3 +20,15 @@
 - **Cost.** A clock read for each burst, an `ioctl` or two for each send to a silent peer, and netlink requests if the buffer is also half full. Throughput was not measured.
 - **Limits.** Each dead host still queues one small datagram for each resolution, so thousands could fill small buffers; over 256 were not tested.
   The lookup uses the interface of the plane's address and the peer's address, so it does not cover an unresolved router.
+
+## Resolution
+
+Three gaps had one cause: the limit guessed where it could have counted or asked.
+
+| Guess | Gap | Now |
+| --- | --- | --- |
+| A peer that was heard within 1 s is resolved | A carrier flap | Each socket keeps an upper bound of its queued bytes, and reads the real value when that reaches half. Healthy sends need no system call or clock |
+| The buffer is as it was before the batch | One batch to many dead hosts | The bound includes the bursts that the batch has admitted |
+| The next hop is the peer, on the interface of the local address | An address on `lo`; a dead router | `RTM_GETROUTE` names the interface and the gateway |
+
+The first bound, twice the bytes plus 1 KiB, was too low for a probe with an introduction: the buffer reached 92%. With 4 KiB it stays below 75%.

@@ -1,8 +1,8 @@
 // An MPI program that communicates after a fault, with the default error handler.
 // Usage: mpi_failed_peer duplicate|gather|persistent|send START_FILE
 //
-// The call is MPI_Comm_dup, MPI_Allgather, MPI_Testall or MPI_Send, and begins once START_FILE exists. The
-// receiver of MPI_Send calls MPI_Finalize once START_FILE has been removed.
+// The call is MPI_Comm_dup, MPI_Allgather, MPI_Testall or MPI_Send, and begins once START_FILE
+// exists. The receiver of MPI_Send calls MPI_Finalize once START_FILE has been removed.
 
 #include <mpi.h>
 

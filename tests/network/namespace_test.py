@@ -121,6 +121,26 @@ class PathMtuTest(NamespaceTestCase):
         self.wait_for_datagrams("offloaded", f"{kind} 0 meta length > 10000")
 
 
+class SlowOutageTest(NamespaceTestCase):
+    def test_outage_below_the_timeout_that_removes_the_neighbor_entries(self) -> None:
+        server_process = self.start_perf_server()
+        options = ("--size=1MiB", "--duration=1s", "--verify")
+        client_process = self.start_perf_client(*options, timeout_ms=5000)
+        self.wait_for_traffic(0)
+        client_process.send_signal(signal.SIGSTOP)
+        self.server.run_tool("nft add table netdev outage")
+        for plane in range(4):
+            hook = f"type filter hook ingress device plane{plane} priority 0 ; policy drop ;"
+            self.server.run_tool(f"nft add chain netdev outage plane{plane} {{ {hook} }}")
+        self.client.run_tool("ip neighbor flush all")
+        client_process.send_signal(signal.SIGCONT)
+        time.sleep(4.5)
+        self.server.run_tool("nft delete table netdev outage")
+
+        self.assertIn("The receiver verified every byte.", self.wait_for_exit(client_process))
+        self.wait_for_exit(server_process)
+
+
 class ReceiverKillTest(NamespaceTestCase):
     def start_transfer_and_kill_receiver(self) -> subprocess.Popen[str]:
         server_process = self.start_perf_server()
@@ -221,9 +241,10 @@ class SlowUdpBottleneckTest(UdpBottleneckTestCase):
         self.assertIn("; 0 failures;", self.output)
 
 
-class SlowKnownIssueUdpBottleneckTest(UdpBottleneckTestCase):
+class SlowUdpCollapseTest(UdpBottleneckTestCase):
+    """The senders' queries and probes alone could fill the port."""
+
     incast_arguments = ("384", "3")
 
-    @unittest.expectedFailure
     def test_incast_through_a_slow_port(self) -> None:
         self.assertIn("; 0 failures;", self.output)

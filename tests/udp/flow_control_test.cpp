@@ -148,7 +148,7 @@ class WaitingSenderTest : public testing::Test {
   }
 
   void receive_notice(DatagramKind kind, std::uint32_t value) {
-    flow_control_.handle_notice(peer_, {{}, kind, {}, 1, value, 0}, now_);
+    flow_control_.handle_notice(peer_, {{}, kind, 0, {}, 1, value, 0}, now_);
   }
 
   const PlaneSockets sockets_{backend::resolve_options({}), 1};

@@ -1,7 +1,6 @@
 // Writes through relays that lose, delay, duplicate and damage datagrams in both directions.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <cstring>
@@ -41,6 +40,10 @@ Relay::Filter make_random_filter(std::uint32_t percent,
 }
 
 void drop_datagram(Datagram& datagram) { datagram.copy_count = 0; }
+
+DatagramKind get_kind(const Datagram& datagram) {
+  return static_cast<DatagramKind>(datagram.bytes.at(sizeof(Envelope)));
+}
 
 // Of the datagram's first packet.
 std::optional<transport::DecodedPacket> decode_header(const Datagram& datagram) {
@@ -318,12 +321,13 @@ TEST_F(OneWayPlanesTest, UsesEveryPlaneAgainAfterRepair) {
   EXPECT_EQ(data_planes, 0xff);
 }
 
-// One write of 100 KB from a sender with a timeout of 3 s.
+// One write of 100 KB.
 spray_write_status complete_filtered_write(std::uint32_t receiver_timeout_ms,
                                            Relay::Filter forward_filter,
-                                           Relay::Filter backward_filter) {
+                                           Relay::Filter backward_filter,
+                                           std::uint32_t sender_timeout_ms = 3000) {
   const std::vector source = test::generate_bytes(100'000, 1);
-  test::Host sender(0, make_options(3000));
+  test::Host sender(0, make_options(sender_timeout_ms));
   test::Host receiver(source.size(), make_options(receiver_timeout_ms));
   Relay forward_relay(receiver.endpoint.get_address());
   Relay backward_relay(sender.endpoint.get_address());
@@ -341,14 +345,20 @@ TEST(RouteSearchTest, SlowReceiverWithLongTimeoutRepliesInTime) {
       SPRAY_WRITE_OK);
 }
 
-TEST(KnownIssueRouteSearchTest, SlowCrossesMtuBlackHoleOnOneWayPlanes) {
+TEST(RouteSearchTest, SlowSenderWithLongTimeoutSearchesEarly) {
+  EXPECT_EQ(complete_filtered_write(3000, make_single_route_filter(1), make_single_route_filter(3),
+                                    /*sender_timeout_ms=*/900'000),
+            SPRAY_WRITE_OK);
+}
+
+TEST(RouteSearchTest, SlowCrossesMtuBlackHoleOnOneWayPlanes) {
   const spray_write_status status = complete_filtered_write(
       3000,
       [](Datagram& datagram) {
         datagram.copy_count = datagram.plane >= 4 && datagram.bytes.size() <= 1300 ? 1 : 0;
       },
       [](Datagram& datagram) { datagram.copy_count = datagram.plane < 4 ? 1 : 0; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "SPRAY_WRITE_OK");
+  EXPECT_EQ(status, SPRAY_WRITE_OK);
 }
 
 TEST(CloseTest, RepeatsTheAcknowledgementOnEveryPlane) {
@@ -357,14 +367,14 @@ TEST(CloseTest, RepeatsTheAcknowledgementOnEveryPlane) {
     auto receiver = std::make_unique<test::Host>(1024, make_options(30'000));
     Relay forward_relay(receiver->endpoint.get_address());
     Relay backward_relay(sender.endpoint.get_address());
-    // No query arrives, and no ACK but one on `plane` that reports no arrival.
-    forward_relay.set_filter(
-        [](Datagram& datagram) { datagram.copy_count = datagram.bytes.size() > 1000 ? 1 : 0; });
+    // No query arrives, and no ACK but a final one on `plane`.
+    forward_relay.set_filter([](Datagram& datagram) {
+      const bool is_confirmation = get_kind(datagram) == DatagramKind::kCloseConfirmation;
+      datagram.copy_count = datagram.bytes.size() > 1000 || is_confirmation ? 1 : 0;
+    });
     backward_relay.set_filter([plane](Datagram& datagram) {
-      transport::PacketHeader header{};
-      std::memcpy(static_cast<void*>(&header), &datagram.bytes[sizeof(Envelope)],
-                  std::min(sizeof(header), datagram.bytes.size() - sizeof(Envelope)));
-      datagram.copy_count = datagram.plane == plane && header.ack.arrived == 0 ? 1 : 0;
+      const bool is_final = get_kind(datagram) == DatagramKind::kFinalAck;
+      datagram.copy_count = datagram.plane == plane && is_final ? 1 : 0;
     });
     receiver->endpoint.connect_peer(backward_relay.get_address());
     const std::vector source = test::generate_bytes(1024, 1);
@@ -383,8 +393,7 @@ bool is_query_reply_for_placed_data(const Datagram& datagram) {
          packet->header.ack.arrived == 0 && packet->header.ack.placed != 0;
 }
 
-// The outage outlasts the 500 ms of a close for which no peer waits. `close_delay` starts at the
-// receiver's first reply to a query: a close before it is SlowCloseBeforeLateQuery.
+// `close_delay` starts at the receiver's first reply to a query.
 TEST(CloseTest, SlowCloseAnswersPeerThatLacksAcknowledgement) {
   for (const auto close_delay : {0ms, 1000ms}) {
     test::Host sender(0, make_options(10'000));
@@ -434,27 +443,25 @@ bool complete_write_across_immediate_close() {
   return true;
 }
 
-// An attempt whose query the scheduler delays beyond 60 ms is SlowCloseBeforeLateQuery. A close
-// that waits only for the peers that have queried before it fails every attempt.
 TEST(CloseTest, SlowCloseAnswersFirstQueryDuringTheClose) {
-  constexpr int kMaxAttemptCount = 50;
-  for (int attempt_count = 1; !complete_write_across_immediate_close(); ++attempt_count) {
-    ASSERT_LT(attempt_count, kMaxAttemptCount);
-  }
+  EXPECT_TRUE(complete_write_across_immediate_close());
 }
 
-// WaitingSenderTest.QueriesWithinTheLingerTimeOfAClose tests the sender's side of these 60 ms.
-TEST(CloseTest, LingersForTheFirstQuery) {
+// The sender is silent after its write, and no ICMP error passes the relay.
+TEST(CloseTest, GivesUpASilentPeerAfterTheTimeout) {
   test::Host sender(0, make_options(30'000));
-  // The receiver reads its clock before its sockets, possibly before the post.
+  auto receiver = std::make_unique<test::Host>(0, make_options(300));
+  Relay backward_relay(sender.endpoint.get_address());
+  receiver->endpoint.connect_peer(backward_relay.get_address());
   const auto start_time = std::chrono::steady_clock::now();
-  auto receiver = std::make_unique<test::Host>(0, make_options(30'000));
-  sender.endpoint.post_write(
-      make_write(sender.connect_to(*receiver), receiver->region.get_key(), 0, {}));
-  receiver->wait_for_completions(1);
+  ASSERT_EQ(sender.complete_write(
+                make_write(sender.connect_to(*receiver), receiver->region.get_key(), 0, {})),
+            SPRAY_WRITE_OK);
+  backward_relay.set_filter(drop_datagram);
   receiver.reset();
 
-  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 60ms);
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 250ms);
+  EXPECT_LT(std::chrono::steady_clock::now() - start_time, 9s);
 }
 
 // The sender queries until its timeout, but the closing receiver places no further data.
@@ -476,7 +483,7 @@ TEST(CloseTest, DoesNotWaitForPeerWithUnplacedData) {
 }
 
 // Only the data arrives until the receiver has closed, or for most of the timeout.
-TEST(KnownIssueCloseTest, SlowCloseDuringOutageOfBothDirections) {
+TEST(CloseTest, SlowCloseDuringOutageOfBothDirections) {
   test::Host sender(0, make_options(6000));
   auto receiver = std::make_unique<test::Host>(1024, make_options(6000));
   Relay forward_relay(receiver->endpoint.get_address());
@@ -497,11 +504,11 @@ TEST(KnownIssueCloseTest, SlowCloseDuringOutageOfBothDirections) {
   }
 
   const spray_write_status status = sender.wait_for_statuses(1).at(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "SPRAY_WRITE_OK");
+  EXPECT_EQ(status, SPRAY_WRITE_OK);
 }
 
 // Only ACKs are dropped. The relay's delay of the queries stands in for a sender's long timers.
-TEST(KnownIssueCloseTest, SlowCloseBeforeLateQuery) {
+TEST(CloseTest, SlowCloseBeforeLateQuery) {
   const std::vector source = test::generate_bytes(1024, 1);
   test::Host sender(0, make_options(6000));
   auto receiver = std::make_unique<test::Host>(1024, make_options(6000));
@@ -521,7 +528,7 @@ TEST(KnownIssueCloseTest, SlowCloseBeforeLateQuery) {
   }
 
   const spray_write_status status = sender.wait_for_statuses(1).at(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SPRAY_WRITE_OK), "SPRAY_WRITE_OK");
+  EXPECT_EQ(status, SPRAY_WRITE_OK);
 }
 
 TEST_F(ShortTimeoutTest, NeverSucceedsWithoutAcknowledgement) {

@@ -1,6 +1,6 @@
 #include "host/udp/path_mtu.hpp"
 
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 #include <poll.h>
 
 #include "support/api_host.hpp"
@@ -38,6 +38,28 @@ class PathMtuDiscoveryTest : public testing::Test {
     return probe;
   }
 
+  // Answers the probes of a loss and of three retests if `passes_probe(payload_size, now)`, and
+  // returns the warnings.
+  std::string run_discovery(const std::function<bool(std::uint32_t, Picoseconds)>& passes_probe) {
+    testing::internal::CaptureStderr();
+    peer_.mtu_probe_series.lossy_planes = 1U << kWorkingPlane;
+    Picoseconds now{0};
+    discovery_.record_loss(peer_, kMtu, now);
+    for (int retest_count = 0; retest_count <= 3; ++retest_count) {
+      for (pollfd descriptor{socket_.get_descriptor(), POLLIN, 0}; poll(&descriptor, 1, 20) == 1;) {
+        const Notice probe = receive_probe();
+        now += std::chrono::microseconds{10};
+        if (passes_probe(probe.value, now)) {
+          discovery_.handle_probe_reply(peer_, kWorkingPlane, probe, now);
+        }
+      }
+      now += std::chrono::milliseconds{100};
+      payload_size_ = discovery_.find_max_payload_size(peer_, kWorkingPlane, now);
+    }
+    return testing::internal::GetCapturedStderr();
+  }
+
+  std::uint32_t payload_size_ = 0;
   PlaneSockets sockets_{make_options(), 1};
   PeerTable peers_{sockets_.get_address()};
   PathMtuDiscovery discovery_{sockets_};
@@ -59,22 +81,33 @@ TEST_F(PathMtuDiscoveryTest, UnansweredRoundMovesToPlaneThatReplies) {
 }
 
 // For 10 ms, other traffic leaves a policer only the tokens for unpadded probes.
-using KnownIssuePathMtuDiscoveryTest = PathMtuDiscoveryTest;
-TEST_F(KnownIssuePathMtuDiscoveryTest, PolicerCausesNoBlackHoleWarning) {
-  testing::internal::CaptureStderr();
-  peer_.mtu_probe_series.lossy_planes = 1U << kWorkingPlane;
-  Picoseconds now{0};
-  discovery_.record_loss(peer_, kMtu, now);
-  while (peer_.mtu_probe_series.round_planes != 0) {
-    const Notice probe = receive_probe();
-    now += std::chrono::microseconds{10};
-    if (probe.value == 0 || now > std::chrono::milliseconds{10}) {
-      discovery_.handle_probe_reply(peer_, kWorkingPlane, probe, now);
-    }
-  }
+TEST_F(PathMtuDiscoveryTest, PolicerCausesNoBlackHoleWarning) {
+  const auto passes_probe = [](std::uint32_t payload_size, Picoseconds now) {
+    return payload_size == 0 || now > std::chrono::milliseconds{10};
+  };
+  EXPECT_EQ(run_discovery(passes_probe), "");
+  EXPECT_GE(payload_size_, kMtu);
+}
 
-  const std::string warning = testing::internal::GetCapturedStderr();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(warning, ""), "is an MTU black hole");
+// Other senders keep the bucket below one full packet.
+TEST_F(PathMtuDiscoveryTest, SaturatedPolicerCausesNoBlackHoleWarning) {
+  std::uint32_t token_count = 0;
+  const auto passes_probe = [&](std::uint32_t payload_size, Picoseconds) {
+    token_count = std::min(token_count + 100, kMtu - 1);
+    const bool has_tokens = payload_size <= token_count;
+    token_count -= has_tokens ? payload_size : 0;
+    return has_tokens;
+  };
+  EXPECT_EQ(run_discovery(passes_probe), "");
+  EXPECT_LT(payload_size_, kMtu);
+}
+
+TEST_F(PathMtuDiscoveryTest, WarnsOfBlackHoleOnceRetestsAgree) {
+  const auto passes_probe = [](std::uint32_t payload_size, Picoseconds) {
+    return payload_size < 1000;
+  };
+  EXPECT_THAT(run_discovery(passes_probe), testing::HasSubstr("is an MTU black hole"));
+  EXPECT_EQ(payload_size_, kMtu / 2);
 }
 
 }  // namespace

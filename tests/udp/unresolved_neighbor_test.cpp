@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <linux/sockios.h>
 #include <sched.h>
@@ -71,9 +70,9 @@ class UnresolvedNeighborTest : public ::testing::TestWithParam<std::string> {
     ASSERT_EQ(ioctl(sockets->get_socket(0, 0), SIOCOUTQ, &queued_size), 0);
     EXPECT_GE(queued_size, kSendBufferSize / 2);
     EXPECT_LT(queued_size, kSendBufferSize * 3 / 4);
-    EXPECT_FALSE(sockets->should_drop_datagram(make_peer(2), {0, 0}));
+    EXPECT_TRUE(sockets->admit_burst(make_peer(2), {0, 0}, 0));
     // The first datagram to a new neighbor starts its resolution.
-    EXPECT_FALSE(sockets->should_drop_datagram(make_peer(6), {0, 0}));
+    EXPECT_TRUE(sockets->admit_burst(make_peer(6), {0, 0}, 0));
   }
 
   // Sends a burst to each of 24 new hosts, and returns the planes whose buffer was full.
@@ -127,36 +126,37 @@ TEST_P(UnresolvedNeighborTest, BatchesFillOnlyHalfOfTheSendBuffer) {
 
 TEST_P(UnresolvedNeighborTest, FirstBurstsToManyHostsDoNotFillTheSendBuffer) {
   EXPECT_EQ(send_first_bursts(/*hosts_per_batch=*/1), 0);
-  Peer resolved_peer = make_peer(2);
-  EXPECT_TRUE(sockets->admit_burst(resolved_peer, {0, 0}));
+  EXPECT_TRUE(sockets->admit_burst(make_peer(2), {0, 0}, 0));
 }
 
-using KnownIssueUnresolvedNeighborTest = UnresolvedNeighborTest;
-
-TEST_P(KnownIssueUnresolvedNeighborTest, RecentPeersFillOnlyHalfOfTheSendBuffer) {
-  const auto send_to_recent_peer = [&](Peer& peer) {
+TEST_P(UnresolvedNeighborTest, RecentPeersFillOnlyHalfOfTheSendBuffer) {
+  check_buffer_limit([&](Peer& peer) {
     peer.last_packet_time = std::chrono::steady_clock::now();
     sockets->send_introduction(peer, {0, 0}, /*is_request=*/false);
-  };
-  EXPECT_NONFATAL_FAILURE(check_buffer_limit(send_to_recent_peer), "kSendBufferSize * 3 / 4");
+  });
 }
 
-TEST_P(KnownIssueUnresolvedNeighborTest, OneBatchToManyHostsDoesNotFillTheSendBuffer) {
-  const PlaneMask blocked_planes = send_first_bursts(/*hosts_per_batch=*/24);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blocked_planes, 0), "blocked_planes");
+TEST_P(UnresolvedNeighborTest, OneBatchToManyHostsDoesNotFillTheSendBuffer) {
+  EXPECT_EQ(send_first_bursts(/*hosts_per_batch=*/24), 0);
 }
 
-TEST_P(KnownIssueUnresolvedNeighborTest, LimitAppliesToAnAddressOfAnotherInterface) {
-  ASSERT_EQ(std::system("ip address add 10.0.0.200/32 dev lo"), 0);
-  open_sockets("10.0.0.200");
-  const auto send_to_peer = [&](const Peer& peer) {
+TEST_P(UnresolvedNeighborTest, LimitAppliesToAnAddressOfAnotherInterface) {
+  ASSERT_EQ(std::system(fmt::format("ip address add {}99 dev lo", GetParam()).c_str()), 0);
+  open_sockets(GetParam() + "99");
+  check_buffer_limit([&](const Peer& peer) {
     sockets->send_introduction(peer, {0, 0}, /*is_request=*/false);
-  };
-  EXPECT_NONFATAL_FAILURE(check_buffer_limit(send_to_peer), "kSendBufferSize * 3 / 4");
+  });
 }
 
-INSTANTIATE_TEST_SUITE_P(Subnets, KnownIssueUnresolvedNeighborTest, ::testing::Values("10.0.0."),
-                         [](const auto&) { return "Ipv4"; });
+TEST_P(UnresolvedNeighborTest, LimitAppliesBehindAnUnresolvedRouter) {
+  const std::string command =
+      fmt::format("for host in 3 4 5; do ip route add {0}$host via {0}9 || exit; done", GetParam());
+  ASSERT_EQ(std::system(command.c_str()), 0);
+  check_buffer_limit([&](const Peer& peer) {
+    sockets->send_introduction(peer, {0, 0}, /*is_request=*/false);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Subnets, UnresolvedNeighborTest, ::testing::Values("10.0.0.", "fd00::"),
                          [](const auto& subnet) { return subnet.index == 0 ? "Ipv4" : "Ipv6"; });
 

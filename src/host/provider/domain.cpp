@@ -66,10 +66,14 @@ int register_attributes(fid* domain, const fi_mr_attr* attributes, std::uint64_t
 int Domain::open_domain(fid_fabric* fabric, fi_info* info, fid_domain** output, void* context) {
   const bool has_automatic_progress = info != nullptr && info->domain_attr != nullptr &&
                                       info->domain_attr->data_progress == FI_PROGRESS_AUTO;
-  return open_object<Domain>(output, Fabric::convert_handle(fabric), has_automatic_progress, context);
+  return open_object<Domain>(output, Fabric::convert_handle(fabric), has_automatic_progress,
+                             context);
 }
 
-Domain::Domain(Fabric& fabric, bool has_automatic_progress, void* context) : Object(FI_CLASS_DOMAIN, context), fabric_(fabric), has_automatic_progress_(has_automatic_progress) {
+Domain::Domain(Fabric& fabric, bool has_automatic_progress, void* context)
+    : Object(FI_CLASS_DOMAIN, context),
+      fabric_(fabric),
+      has_automatic_progress_(has_automatic_progress) {
   static fi_ops_domain operations = {.size = sizeof(fi_ops_domain),
                                      .av_open = AddressVector::open_vector,
                                      .cq_open = CompletionQueue::open_queue,
@@ -166,7 +170,8 @@ bool Domain::make_background_progress() {
   bool has_completion = false;
   for (const EnabledEndpoint& endpoint : endpoints_) {
     run_operation([&] {
-      has_completion |= (has_automatic_progress_ || endpoint.messenger->needs_progress()) && endpoint.messenger->make_progress();
+      has_completion |= (has_automatic_progress_ || endpoint.messenger->needs_progress()) &&
+                        endpoint.messenger->make_progress();
       return 0;
     });
   }

@@ -19,7 +19,8 @@ class Domain : public Object<Domain, fid_domain> {
  public:
   static int open_domain(fid_fabric* fabric, fi_info* info, fid_domain** output, void* context);
 
-  // With `has_automatic_progress`, the progress thread also serves an endpoint that has no operation.
+  // With `has_automatic_progress`, the progress thread also serves an endpoint that has no
+  // operation.
   Domain(Fabric& fabric, bool has_automatic_progress, void* context);
 
   // Guards the domain and every object that belongs to it. All other members require it.
@@ -64,7 +65,8 @@ class Domain : public Object<Domain, fid_domain> {
   std::vector<EnabledEndpoint> endpoints_;
   std::map<spray_key, ExposedRegion> regions_;
   std::size_t peer_count_ = 0;
-  ProgressThread progress_thread_{[this] { return make_background_progress(); }, has_automatic_progress_};
+  ProgressThread progress_thread_{[this] { return make_background_progress(); },
+                                  has_automatic_progress_};
 };
 
 }  // namespace spray::provider

@@ -134,9 +134,9 @@ bool satisfies_hint(const fi_ep_attr& offer, const fi_ep_attr& hint) {
 
 bool satisfies_hint(const fi_domain_attr& offer, const fi_domain_attr& hint) {
   return (hint.name == nullptr || is_provider_name(hint.name)) &&
-         hint.cq_data_size <= offer.cq_data_size &&
-         hint.cq_cnt <= offer.cq_cnt && hint.ep_cnt <= offer.ep_cnt && hint.max_ep_tx_ctx <= 1 &&
-         hint.max_ep_rx_ctx <= 1 && hint.max_ep_stx_ctx == 0 && hint.max_ep_srx_ctx == 0 &&
+         hint.cq_data_size <= offer.cq_data_size && hint.cq_cnt <= offer.cq_cnt &&
+         hint.ep_cnt <= offer.ep_cnt && hint.max_ep_tx_ctx <= 1 && hint.max_ep_rx_ctx <= 1 &&
+         hint.max_ep_stx_ctx == 0 && hint.max_ep_srx_ctx == 0 &&
          hint.mr_key_size <= sizeof(std::uint64_t) && hint.tx_ctx_cnt <= offer.tx_ctx_cnt &&
          hint.rx_ctx_cnt <= offer.rx_ctx_cnt && hint.cntr_cnt == 0 &&
          hint.mr_iov_limit <= offer.mr_iov_limit && hint.mr_cnt <= offer.mr_cnt &&

@@ -18,7 +18,8 @@ constexpr std::chrono::microseconds kMaxContinuousPollPeriod{5000};
 }  // namespace
 
 ProgressThread::ProgressThread(std::function<bool()> poll, bool is_continuous)
-    : is_continuous_(is_continuous), thread_(backend::start_library_thread(
+    : is_continuous_(is_continuous),
+      thread_(backend::start_library_thread(
           "spray-provider", [this, function = std::move(poll)] { run_thread(function); })) {}
 
 ProgressThread::~ProgressThread() {

@@ -21,6 +21,8 @@ BatchReceiver::BatchReceiver(const PlaneSockets& sockets)
     MessageControl& control = controls_[index];
     control.vector = {buffer.data.data(), buffer.data.size()};
     msghdr& header = headers_[index].msg_hdr;
+    header.msg_name = &control.source;
+    header.msg_namelen = sizeof(control.source);
     header.msg_iov = &control.vector;
     header.msg_iovlen = 1;
     header.msg_control = control.bytes.data();
@@ -57,6 +59,7 @@ std::span<const ReceivedDatagram> BatchReceiver::receive_batch(PlaneMask& planes
         header.msg_len <= kSmallMessageSize ? state.small_message_count + 1 : 0;
     state.round_size += std::max<std::size_t>(header.msg_len, kSmallMessageSize);
     add_message(header, plane);
+    header.msg_hdr.msg_namelen = sizeof(SocketAddress);
     header.msg_hdr.msg_controllen = sizeof(MessageControl::bytes);
   }
   state.is_drained = std::cmp_less(count, max_count);
@@ -97,8 +100,9 @@ void BatchReceiver::add_message(mmsghdr& header, std::uint32_t plane) {
   }
   do {
     const std::size_t size = std::min(segment_size, bytes.size());
-    datagrams_.push_back(
-        {bytes.first(size), planes_[plane].arrival_time, plane, has_congestion_mark});
+    datagrams_.push_back({bytes.first(size), planes_[plane].arrival_time,
+                          static_cast<const SocketAddress*>(header.msg_hdr.msg_name), plane,
+                          has_congestion_mark});
     bytes = bytes.subspan(size);
   } while (!bytes.empty());
 }

@@ -16,6 +16,7 @@ namespace spray::udp {
 struct ReceivedDatagram {
   std::span<const std::byte> bytes;
   std::chrono::nanoseconds arrival_time;  // On the real-time clock.
+  const SocketAddress* source;
   std::uint32_t plane;
   bool has_congestion_mark;
 };
@@ -57,6 +58,7 @@ class BatchReceiver {
 
   struct MessageControl {
     iovec vector;
+    SocketAddress source;
     alignas(cmsghdr)
         std::array<std::byte, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> bytes;
   };

@@ -23,12 +23,6 @@ constexpr std::size_t kBurstSize = transport::HostNetwork::kBurstSize;
 // A shorter data packet costs the kernel about as much, and counts as this size.
 constexpr std::size_t kMinCountedSize = 1000;
 
-// See DatagramKind.
-transport::PacketHeader clear_nic_ids(transport::PacketHeader header) {
-  header.source = header.destination = 0;
-  return header;
-}
-
 }  // namespace
 
 BatchSender::BatchSender(const PlaneSockets& sockets, PathMtuDiscovery& path_mtu,
@@ -198,7 +192,7 @@ PlaneMask BatchSender::send_batch(Picoseconds now, const SendThreads::SideTask& 
   now_ = now;
   piggyback_acks();
   for (Burst& burst : bursts_) {
-    if (!sockets_.admit_burst(*burst.peer, {burst.plane, burst.port_index})) {
+    if (!sockets_.admit_burst(*burst.peer, {burst.plane, burst.port_index}, burst.size)) {
       burst.datagrams.clear();
       burst.needs_introduction = false;
     }
@@ -222,6 +216,7 @@ PlaneMask BatchSender::send_batch(Picoseconds now, const SendThreads::SideTask& 
       handle_send_errors(burst);
       error_count_ += burst.datagrams.size();
     }
+    sockets_.finish_burst({burst.plane, burst.port_index});
   }
   bursts_.clear();
   batch_size_ = 0;

@@ -14,6 +14,7 @@
 #include "host/backend/options.hpp"
 #include "host/udp/route_set.hpp"
 #include "host/udp/socket_address.hpp"
+#include "transport/packet.hpp"
 
 // The formats that UDP adds to the transport's wire format. docs/udp.md specifies them.
 namespace spray::udp {
@@ -47,30 +48,48 @@ struct AddressRequest {
 enum class DatagramKind : std::uint8_t {
   kPackets,
   kFragment,
-  // The kinds from here to kKeepalive are notices.
+  // The kinds from here on are notices, except kRouteProbe.
   kPause,  // For `value` milliseconds; see FlowCommand.
   kAdmission,
   kMtuProbe,       // Padded to the size of a datagram with `value` bytes of payload.
-  kMtuProbeReply,  // Repeats `number` and `value`.
+  kMtuProbeReply,  // Repeats `plane`, `number` and `value`.
   kKeepalive,      // Answers the queries and probes that an overloaded receiver drops.
   kRouteProbe,
+  kPortCheck,          // See PortChecker. Its endpoint ignores it.
+  kPortRefusal,        // A check that another endpoint returns.
+  kFinalAck,           // See FinalAck.
+  kCloseConfirmation,  // The source needs no further ACK: it has the final one, or is closing.
 };
 
 // A message between two drivers, which the transport does not see.
 struct Notice {
   Envelope envelope;
   DatagramKind kind;
-  std::array<std::uint8_t, 3> reserved;
+  std::uint8_t plane;  // That a probe or a check tests. Its reply may take another.
+  std::array<std::uint8_t, 2> reserved;
   std::uint32_t number;  // Counts pauses and admissions, or rounds of probes; shows a late notice.
   std::uint32_t value;
   std::uint32_t checksum;  // Of the preceding bytes.
 
   [[nodiscard]] std::uint32_t compute_checksum() const;
   [[nodiscard]] std::size_t get_datagram_size() const {
-    return kind == DatagramKind::kMtuProbe ? sizeof(Envelope) + kHeaderSize + value
-                                           : sizeof(Notice);
+    return kind == DatagramKind::kMtuProbe
+               ? sizeof(Envelope) + kHeaderSize + value
+               : sizeof(Notice) + (kind == DatagramKind::kFinalAck ? kHeaderSize : 0);
   }
 };
+
+// An ACK of a closing endpoint, which asks for kCloseConfirmation. See CloseHandshake.
+struct FinalAck {
+  Notice notice;
+  std::array<std::byte, kHeaderSize> packet;
+};
+
+// See DatagramKind.
+inline transport::PacketHeader clear_nic_ids(transport::PacketHeader header) {
+  header.source = header.destination = 0;
+  return header;
+}
 
 // See RouteSearch.
 struct RouteProbe {

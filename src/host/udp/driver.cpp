@@ -31,11 +31,19 @@ constexpr std::size_t kMaxCompletionCount = std::size_t{2} * SPRAY_MAX_OUTSTANDI
 // Further queries are dropped, and their senders repeat them.
 constexpr std::size_t kMaxDeferredQueryCount = 1 << 16;
 
+// An outage that removes a neighbor entry, of any host or router on the path, lasts until the next
+// ARP or NDP request. Those are a second apart.
+constexpr Picoseconds kMaxResolutionDelay = std::chrono::milliseconds{1250};
+
 transport::Profile make_profile(const backend::Options& options, const PlaneSockets& sockets) {
   transport::TransportConfig config;
   config.path_label = transport::PathLabel::kEntropy;
   config.mtu = sockets.get_address().mtu;
   config.timeout = options.timeout;
+  if (!std::ranges::all_of(std::span(sockets.get_address().ip_addresses).first(options.plane_count),
+                           is_loopback)) {
+    config.timeout += std::min(config.timeout / 4, kMaxResolutionDelay);
+  }
   transport::HostNetwork network;
   network.plane_count = options.plane_count;
   network.buffer_size = sockets.get_buffer_size();
@@ -66,6 +74,8 @@ Driver::Driver(const backend::Options& options)
       evidence_(options.plane_count),
       flow_control_(sockets_, peers_, endpoint_, profile_.config),
       route_search_(sockets_, peers_, endpoint_, profile_.config.timeout),
+      port_checker_(sockets_, peers_),
+      close_handshake_(sockets_, peers_, endpoint_, port_checker_, options.timeout),
       wall_time_(std::chrono::steady_clock::now()),
       clock_(wall_time_, kDefaultNetwork.max_scheduling_delay) {}
 
@@ -136,32 +146,18 @@ bool Driver::make_progress(bool defers_sending) {
   return send_batch() || has_received;
 }
 
-void Driver::repeat_acknowledgements(WallTime deadline) {
-  constexpr std::uint32_t kMinCopyCount = 4;
-  const std::uint32_t plane_count = sockets_.get_address().plane_count;
-  advance_clock();
-  const WallTime min_request_time = wall_time_ - get_timeout();
-  for (std::uint32_t copy = 0; copy < std::max(plane_count, kMinCopyCount); ++copy) {
-    for (NicId id = 1; peers_.contains_peer(id); ++id) {
-      if (Peer& peer = peers_.get_peer(id); peer.last_request_time >= min_request_time) {
-        if (std::chrono::steady_clock::now() >= deadline) {
-          return;
-        }
-        peer.ack_route = {};  // Each copy keeps its own plane.
-        endpoint_.repeat_acknowledgement(id, (id + copy) % plane_count, clock_.get_time());
-        send_batch();
-      }
-    }
-  }
+void Driver::begin_close() {
+  is_closing_ = true;
+  make_progress();  // Every later ACK has the final cumulative sequence.
+  has_final_acknowledgements_ = true;
+  close_handshake_.begin_close(clock_.get_time(), wall_time_);
 }
 
-WallTime Driver::find_acknowledgement_wait_end() {
-  WallTime end_time = WallTime::min();
-  for (NicId id = 1; peers_.contains_peer(id); ++id) {
-    end_time = std::max(end_time,
-                        peers_.get_peer(id).acknowledgement_wait.compute_end_time(get_timeout()));
-  }
-  return end_time;
+std::optional<WallTime> Driver::continue_close() {
+  make_progress();
+  const std::optional<WallTime> round_time =
+      close_handshake_.queue_acknowledgements(clock_.get_time(), wall_time_);
+  return round_time ? std::min(*round_time, get_next_deadline()) : round_time;
 }
 
 bool Driver::receive_round() {
@@ -223,7 +219,10 @@ void Driver::handle_datagram(const ReceivedDatagram& datagram) {
   const auto kind = static_cast<DatagramKind>(datagram.bytes[sizeof(Envelope)]);
   if (is_for_endpoint && envelope.source == 0) {
     handle_introduction(datagram);
-  } else if (!is_for_endpoint || !source) {
+  } else if (!is_for_endpoint) {
+    ++stray_count_;
+    port_checker_.refuse_check(datagram);
+  } else if (!source) {
     ++stray_count_;
   } else if (kind == DatagramKind::kRouteProbe) {
     if (flow_control_.is_stale_datagram(datagram.arrival_time)) {
@@ -247,20 +246,33 @@ void Driver::handle_notice(NicId source, const ReceivedDatagram& datagram) {
   Notice notice{};
   std::memcpy(&notice, datagram.bytes.data(), sizeof(notice));
   Peer& peer = peers_.get_peer(source);
-  if (notice.checksum != notice.compute_checksum() || notice.kind > DatagramKind::kKeepalive ||
+  if (notice.checksum != notice.compute_checksum() ||
+      notice.kind > DatagramKind::kCloseConfirmation ||
+      notice.plane >= sockets_.get_address().plane_count ||
       datagram.bytes.size() != notice.get_datagram_size()) {
     ++malformed_count_;
   } else if (notice.kind == DatagramKind::kMtuProbe) {
-    sockets_.send_notice(peer, datagram.plane, DatagramKind::kMtuProbeReply, notice.number,
+    sockets_.send_notice(peer, notice.plane, DatagramKind::kMtuProbeReply, notice.number,
                          notice.value);
   } else if (notice.kind == DatagramKind::kMtuProbeReply) {
     const Picoseconds now = clock_.get_time();
     if (notice.value == 0 && notice.number == peer.mtu_probe_series.round_number) {
       flow_control_.get_window_limiter().record_probe_round_trip(
-          source, now - peer.path_mtus[datagram.plane].round_send_time);
+          source, now - peer.path_mtus[notice.plane].round_send_time, now);
     }
-    path_mtu_.handle_probe_reply(peer, datagram.plane, notice, now);
-  } else {
+    path_mtu_.handle_probe_reply(
+        peer, notice.plane, notice, now,
+        flow_control_.get_window_limiter().may_have_full_queue(source, now));
+  } else if (notice.kind == DatagramKind::kFinalAck) {
+    ReceivedDatagram packet = datagram;
+    packet.bytes = datagram.bytes.last(kDatagramHeaderSize);
+    if (handle_packets(source, packet)) {
+      peer.has_confirmed_close = true;
+      close_handshake_.send_confirmation(peer, datagram.plane);
+    }
+  } else if (notice.kind == DatagramKind::kCloseConfirmation) {
+    peer.has_confirmed_close = true;
+  } else if (notice.kind <= DatagramKind::kKeepalive) {
     flow_control_.handle_notice(source, notice, clock_.get_time());
   }
 }
@@ -315,7 +327,7 @@ void Driver::request_address(Peer& peer) {
   }
 }
 
-void Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
+bool Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
   const EndpointAddress& local_address = sockets_.get_address();
   for (auto bytes = datagram.bytes.subspan(sizeof(Envelope)); !bytes.empty();) {
     std::optional<transport::DecodedPacket> packet;
@@ -327,7 +339,7 @@ void Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
         (packet->member.plane != datagram.plane && !transport::is_data_class(packet->header) &&
          packet->header.kind != transport::PacketKind::kAck)) {
       ++malformed_count_;
-      return;
+      return false;
     }
     packet->header.source = source;
     packet->header.destination = kLocalNicId;
@@ -347,6 +359,7 @@ void Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
       }
     }
   }
+  return true;
 }
 
 void Driver::handle_packet(const transport::DecodedPacket& packet,
@@ -356,13 +369,8 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
   Peer& peer = peers_.get_peer(header.source);
   peer.needs_introduction = false;
   peer.last_packet_time = wall_time_;
-  if (header.kind != transport::PacketKind::kAck &&
-      header.kind != transport::PacketKind::kProbeReply) {
-    peer.last_request_time = wall_time_;
-    peer.acknowledgement_wait.record_packet(endpoint_, header, member.index, wall_time_);
-  }
   if (header.kind == transport::PacketKind::kData) {
-    last_data_time_ = wall_time_;
+    peer.has_sent_data = true;
     if ((is_closing_ || completions_.size() >= kMaxCompletionCount) &&
         !endpoint_.is_placed(header, member.index)) {
       return;
@@ -372,7 +380,7 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
     flow_control_.get_window_limiter().record_acknowledgement(header.source);
   } else if (header.kind == transport::PacketKind::kProbeReply) {
     flow_control_.get_window_limiter().record_probe_round_trip(
-        header.source, header.probe.compute_rtt(clock_.get_time()));
+        header.source, header.probe.compute_rtt(clock_.get_time()), clock_.get_time());
   }
   evidence_.count_arrival(header, member);
   const auto placement = endpoint_.handle_packet(header, member, clock_.get_time());
@@ -422,6 +430,7 @@ void Driver::add_stripe(transport::Stripe& stripe) {
   const Picoseconds now = clock_.get_time();
   transport::PacketHeader& header = stripe.header;
   Peer& peer = peers_.get_peer(header.destination);
+  const WindowLimiter& limiter = flow_control_.get_window_limiter();
   if (wall_time_ >= peer.route_expiry_time) {
     peer.working_routes = {};
     peer.route_expiry_time = WallTime::max();
@@ -433,7 +442,10 @@ void Driver::add_stripe(transport::Stripe& stripe) {
     const std::uint64_t retransmission_count = endpoint_.get_counters().retransmitted_packets;
     if (std::exchange(retransmission_count_, retransmission_count) != retransmission_count) {
       drain_observations();
-      path_mtu_.record_loss(peer, transport::get_payload_size(header, 0, profile_.config.mtu), now);
+      if (!limiter.may_have_full_queue(header.destination, now)) {
+        path_mtu_.record_loss(peer, transport::get_payload_size(header, 0, profile_.config.mtu),
+                              now);
+      }
     }
     const std::uint32_t plane =
         sender_.add_data_stripe(stripe, peer, endpoint_.get_plane_burst_size(header.destination));
@@ -441,11 +453,14 @@ void Driver::add_stripe(transport::Stripe& stripe) {
     evidence_.count_sent_packets(plane, transport::count_bits(header.plane_mask));
     return;
   }
+  if (header.kind == transport::PacketKind::kAck && has_final_acknowledgements_ &&
+      !peer.has_confirmed_close) {
+    close_handshake_.send_final_acknowledgement(header);
+    return;
+  }
   if (header.kind == transport::PacketKind::kQuery ||
       header.kind == transport::PacketKind::kProbe) {
-    route_search_.check_connection(
-        header.destination,
-        flow_control_.get_window_limiter().get_probe_round_trip(header.destination), now);
+    route_search_.check_connection(header.destination, limiter, now, wall_time_);
   }
   if (header.kind == transport::PacketKind::kQuery && !std::has_single_bit(header.plane_mask)) {
     share_route(peer.query_route, header, now);

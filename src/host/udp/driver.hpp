@@ -7,6 +7,7 @@
 #include "host/backend/options.hpp"
 #include "host/udp/batch_receiver.hpp"
 #include "host/udp/batch_sender.hpp"
+#include "host/udp/close_handshake.hpp"
 #include "host/udp/flow_control.hpp"
 #include "host/udp/fragments.hpp"
 #include "host/udp/peer_table.hpp"
@@ -55,21 +56,10 @@ class Driver {
   [[nodiscard]] std::size_t take_completions(std::span<spray_completion> completions);
 
   // From now on the driver touches no application memory: it only repeats acknowledgements.
-  void begin_close() { is_closing_ = true; }
-
-  // Sends each peer that may still wait for an ACK its cumulative sequence, on every plane, or
-  // on as many as `deadline` allows.
-  void repeat_acknowledgements(WallTime deadline);
-
-  // When the last data packet arrived; WallTime::min() if none has.
-  [[nodiscard]] WallTime get_last_data_time() const { return last_data_time_; }
-
-  // The latest AcknowledgementWait::compute_end_time of all peers.
-  [[nodiscard]] WallTime find_acknowledgement_wait_end();
-
-  [[nodiscard]] WallTime::duration get_timeout() const {
-    return std::chrono::ceil<WallTime::duration>(profile_.config.timeout);
-  }
+  void begin_close();
+  // As make_progress, after begin_close. Returns the time of the next call, unless a socket is
+  // readable earlier, or nothing once the close has ended.
+  [[nodiscard]] std::optional<WallTime> continue_close();
 
  private:
   // A query must not overtake the data in another plane's socket, or its reply reports a loss.
@@ -98,7 +88,8 @@ class Driver {
   void request_address(Peer& peer);
   void handle_notice(NicId source, const ReceivedDatagram& datagram);
   void handle_fragment(NicId source, ReceivedDatagram datagram);
-  void handle_packets(NicId source, const ReceivedDatagram& datagram);
+  // Returns false if `datagram` is malformed.
+  bool handle_packets(NicId source, const ReceivedDatagram& datagram);
   void handle_packet(const transport::DecodedPacket& packet, std::span<const std::byte> payload);
   bool send_batch();
   void add_stripe(transport::Stripe& stripe);
@@ -116,15 +107,17 @@ class Driver {
   transport::PlaneEvidenceCounter evidence_;
   FlowControl flow_control_;
   RouteSearch route_search_;
+  PortChecker port_checker_;
+  CloseHandshake close_handshake_;
   WallTime wall_time_;
   ProtocolClock clock_;
   std::deque<spray_completion> completions_;
   // The application gets a completion only after the ACK of its write has left.
   std::size_t visible_completion_count_ = 0;
   std::deque<DeferredQuery> deferred_queries_;
-  WallTime last_data_time_ = WallTime::min();
   std::optional<WallTime> deferral_time_;  // Set while a batch is deferred.
   bool is_closing_ = false;
+  bool has_final_acknowledgements_ = false;
   std::uint64_t retransmission_count_ = 0;  // The endpoint's, at the latest stripe.
   std::uint64_t stray_count_ = 0;
   std::uint64_t malformed_count_ = 0;

@@ -4,8 +4,14 @@
 
 namespace spray::udp {
 
-// Returns whether the kernel awaits an ARP or NDP reply from `address` on `interface_index`, and
-// therefore queues the datagrams to it. Returns false if the lookup fails.
-[[nodiscard]] bool is_neighbor_unresolved(std::uint32_t interface_index, const IpAddress& address);
+enum class NeighborState : std::uint8_t {
+  kUsable,     // Also if the route needs no neighbor, or the lookup fails.
+  kAbsent,     // The next datagram starts a resolution.
+  kResolving,  // The kernel awaits an ARP or NDP reply, and queues the datagrams meanwhile.
+};
+
+// The state of the next hop from the local address `source` to `destination`.
+[[nodiscard]] NeighborState read_neighbor_state(const IpAddress& source,
+                                                const IpAddress& destination);
 
 }  // namespace spray::udp

@@ -28,6 +28,10 @@ constexpr int kUnpaddedProbeCount = 4;
 // After this many sends of a round with no reply, each further one also searches the other planes.
 constexpr std::uint32_t kMaxUnansweredSendCount = 2;
 
+// Retests that must agree before a warning. A policer can gain tokens between a probe and its
+// parts.
+constexpr std::uint32_t kConfirmingRetestCount = 3;
+
 }  // namespace
 
 std::uint32_t PathMtuDiscovery::find_max_payload_size(Peer& peer, std::uint32_t plane,
@@ -111,20 +115,52 @@ void PathMtuDiscovery::send_probes(Peer& peer, std::uint32_t plane, Picoseconds 
   peer.path_mtus[plane].round_send_time = now;
 }
 
-// One probe of each size that a black hole has excluded.
+// One probe of each size that a black hole has excluded. Until the warning, as many bytes as the
+// largest has follow it in parts. A policer or a full queue that passes them all had space for it.
 void PathMtuDiscovery::send_retest_probes(Peer& peer, std::uint32_t plane) const {
   PathMtu& path = peer.path_mtus[plane];
   ++path.retest_count;
-  for (std::uint32_t size = std::min(sockets_.get_address().mtu, path.route_payload_size);
-       size > path.probed_payload_size; size = (size + 1) / 2) {
-    sockets_.send_notice(peer, plane, DatagramKind::kMtuProbe, path.retest_count, size);
+  const auto send_probe = [&](std::uint32_t payload_size) {
+    sockets_.send_notice(peer, plane, DatagramKind::kMtuProbe, ~path.retest_count, payload_size);
+  };
+  const std::uint32_t full_size = std::min(sockets_.get_address().mtu, path.route_payload_size);
+  for (std::uint32_t size = full_size; size > path.probed_payload_size; size = (size + 1) / 2) {
+    send_probe(size);
+  }
+  path.missing_part_count =
+      has_reported_black_hole_ ? 0 : (full_size - 1) / path.probed_payload_size + 1;
+  for (std::uint32_t index = 0; index < path.missing_part_count; ++index) {
+    send_probe(path.probed_payload_size);
+  }
+}
+
+// The numbers of retests count down, so that no round of a series has the same.
+void PathMtuDiscovery::handle_retest_reply(Peer& peer, std::uint32_t plane, const Notice& reply) {
+  PathMtu& path = peer.path_mtus[plane];
+  if (path.probed_payload_size == PathMtu::kUnlimited) {
+    path.failed_retest_count = path.missing_part_count = 0;
+  }
+  if (reply.number != ~path.retest_count || path.missing_part_count == 0 ||
+      --path.missing_part_count != 0) {
+    return;
+  }
+  if (++path.failed_retest_count < kConfirmingRetestCount) {
+    send_retest_probes(peer, plane);
+  } else if (!std::exchange(has_reported_black_hole_, true)) {
+    const std::uint32_t packet_size =
+        std::min(sockets_.get_address().mtu, path.route_payload_size) +
+        get_packet_overhead(sockets_.get_address().ip_addresses[plane]);
+    print_warning(peer, plane,
+                  fmt::format("is an MTU black hole: it drops IP packets of {} bytes without ICMP",
+                              packet_size),
+                  path.probed_payload_size);
   }
 }
 
 // A round that was repeated on other planes ends with its first reply, and the series continues on
 // the plane of that reply.
 void PathMtuDiscovery::handle_probe_reply(Peer& peer, std::uint32_t plane, const Notice& reply,
-                                          Picoseconds now) {
+                                          Picoseconds now, bool pauses_series) {
   MtuProbeSeries& series = peer.mtu_probe_series;
   PathMtu& path = peer.path_mtus[plane];
   path.largest_reply_size = std::max(path.largest_reply_size, reply.value);
@@ -132,6 +168,7 @@ void PathMtuDiscovery::handle_probe_reply(Peer& peer, std::uint32_t plane, const
       reply.value >= std::min(sockets_.get_address().mtu, path.route_payload_size)
           ? PathMtu::kUnlimited
           : std::max(path.probed_payload_size, reply.value);
+  handle_retest_reply(peer, plane, reply);
   if (reply.value != 0 || reply.number != series.round_number) {
     return;
   }
@@ -143,7 +180,9 @@ void PathMtuDiscovery::handle_probe_reply(Peer& peer, std::uint32_t plane, const
   }
   if (path.largest_reply_size < get_full_probe_size(path)) {
     if (series.failed_round_count++ < kBlackHoleRoundCount) {
-      send_probes(peer, plane, now);
+      if (!pauses_series) {
+        send_probes(peer, plane, now);
+      }
       return;
     }
     handle_black_hole(peer, plane);
@@ -155,16 +194,9 @@ void PathMtuDiscovery::handle_probe_reply(Peer& peer, std::uint32_t plane, const
 }
 
 // The other planes probably share the black hole. One that does not passes its first retest.
-void PathMtuDiscovery::handle_black_hole(Peer& peer, std::uint32_t plane) {
+void PathMtuDiscovery::handle_black_hole(Peer& peer, std::uint32_t plane) const {
   const PathMtu& path = peer.path_mtus[plane];
   const std::uint32_t payload_size = std::max(path.largest_reply_size, transport::kMinMtu);
-  if (!std::exchange(has_reported_black_hole_, true)) {
-    const std::uint32_t overhead = get_packet_overhead(sockets_.get_address().ip_addresses[plane]);
-    print_warning(peer, plane,
-                  fmt::format("is an MTU black hole: it drops IP packets of {} bytes without ICMP",
-                              get_full_probe_size(path) + overhead),
-                  payload_size);
-  }
   for (PathMtu& plane_path : peer.path_mtus) {
     plane_path.probed_payload_size = std::min(plane_path.probed_payload_size, payload_size);
   }

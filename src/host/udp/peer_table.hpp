@@ -4,7 +4,6 @@
 #include <optional>
 #include <unordered_map>
 
-#include "host/udp/acknowledgement_wait.hpp"
 #include "host/udp/datagram.hpp"
 #include "host/udp/plane_rotation.hpp"
 #include "host/udp/protocol_clock.hpp"
@@ -23,7 +22,9 @@ struct PathMtu {
   std::uint32_t probed_payload_size = kUnlimited;  // Limited only by a black hole.
   std::uint32_t largest_reply_size = 0;            // In the current series of probe rounds.
   std::uint32_t retest_count = 0;
-  Picoseconds round_send_time{0};  // Of the latest probe round on this plane.
+  std::uint32_t missing_part_count = 0;   // Of the latest retest: see send_retest_probes.
+  std::uint32_t failed_retest_count = 0;  // Whose parts have all returned.
+  Picoseconds round_send_time{0};         // Of the latest probe round on this plane.
   Picoseconds next_check_time{0};
 
   [[nodiscard]] std::uint32_t get_max_payload_size() const {
@@ -50,21 +51,30 @@ struct ControlRoute {
   std::uint16_t label = 0;
 };
 
+// What PortChecker knows of a peer's latest silence.
+struct PortChecks {
+  WallTime silence_start_time;  // Peer::last_packet_time.
+  std::uint32_t silence_number = 0;
+  PlaneMask refused_planes = 0;
+};
+
 struct Peer {
   Identity identity = 0;
   std::array<SocketAddress, backend::kMaxUdpPlaneCount> plane_addresses;
   // Below the plane count after a partial address. The other planes then borrow these addresses.
   std::uint32_t known_plane_count = 0;
   WallTime next_address_request_time;
-  std::array<WallTime, backend::kMaxUdpPlaneCount> next_resolution_times;  // See admit_burst.
+  // PlaneSockets takes each plane's next hop as usable until then.
+  mutable std::array<WallTime, backend::kMaxUdpPlaneCount> next_neighbor_check_times;
   bool needs_introduction = true;  // No datagram has arrived from the peer.
   bool is_in_error_state = false;
   std::uint32_t sent_notice_number = 0;  // Of the latest pause or admission in each direction.
   std::uint32_t received_notice_number = 0;
   WallTime next_keepalive_time;
-  WallTime last_request_time = WallTime::min();  // Of its latest data packet, query or probe.
-  WallTime last_packet_time = WallTime::min();   // Of its latest packet of any kind.
-  AcknowledgementWait acknowledgement_wait;
+  WallTime last_packet_time = WallTime::min();  // Of its latest packet of any kind.
+  PortChecks port_checks;
+  bool has_sent_data = false;
+  bool has_confirmed_close = false;  // It needs no further ACK.
   // Of the peer's data in the latest round of receive calls that had any.
   PlaneMask data_planes = 0;
   transport::Priority data_priority = transport::Priority::kNormal;

@@ -22,15 +22,15 @@ constexpr int kRequestedBufferSize = 4 << 20;
 // Larger packets gain nothing over segmentation offload (journal/udp-data-path.md).
 constexpr std::uint32_t kMaxDefaultMtu = 16'256;
 
-// Sends to a peer with a more recent packet skip the system calls of should_drop_datagram.
-constexpr std::chrono::seconds kMinPeerSilenceTime{1};
-
-// Fractions of a send buffer; see should_drop_datagram and admit_burst.
+// Fractions of a send buffer; see admit_bytes.
 constexpr double kMinDropUsage = 0.5;
 constexpr double kMinResolutionUsage = 0.75;
 
-// Shorter than the 3 s after which the kernel abandons a resolution.
-constexpr std::chrono::seconds kMinResolutionInterval{1};
+// Behind a busy NIC, the bursts to live peers need a netlink request only this often.
+constexpr std::chrono::milliseconds kNeighborCheckInterval{20};
+
+// The kernel charges a send buffer for its bookkeeping too, and a burst may have an introduction.
+constexpr std::size_t estimate_charged_size(std::size_t size) { return 2 * size + 4096; }
 
 std::uint32_t choose_mtu(const std::vector<LocalInterface>& interfaces,
                          std::uint32_t requested_mtu) {
@@ -57,19 +57,6 @@ std::uint32_t get_socket_option(int socket, int level, int name) {
   socklen_t size = sizeof(value);
   check_system_call(getsockopt(socket, level, name, &value, &size), "getsockopt");
   return value;
-}
-
-// The used fraction of the send buffer.
-double read_send_buffer_usage(int socket) {
-  int queued_size = 0;
-  if (ioctl(socket, SIOCOUTQ, &queued_size) != 0 || queued_size == 0) {
-    return 0;
-  }
-  return static_cast<double>(queued_size) / get_socket_option(socket, SOL_SOCKET, SO_SNDBUF);
-}
-
-bool is_peer_silent(const Peer& peer, WallTime now) {
-  return now >= peer.last_packet_time + kMinPeerSilenceTime;
 }
 
 // Every option is an optimization, so a kernel that refuses one is not an error.
@@ -129,7 +116,8 @@ std::vector<FileDescriptor> open_receivers(const std::vector<LocalInterface>& in
 }  // namespace
 
 PlaneSockets::PlaneSockets(const backend::Options& options, Identity identity)
-    : ports_per_plane_(options.ports_per_plane) {
+    : ports_per_plane_(options.ports_per_plane),
+      send_buffers_(std::size_t{options.plane_count} * ports_per_plane_) {
   const std::vector<LocalInterface> interfaces = resolve_local_interfaces(options.addresses);
   if (interfaces.size() > options.plane_count) {
     throw InputError(
@@ -147,7 +135,6 @@ PlaneSockets::PlaneSockets(const backend::Options& options, Identity identity)
     for (std::uint32_t port_index = 1; port_index < ports_per_plane_; ++port_index) {
       sockets_.push_back(open_socket(ip_address, 0, false));
     }
-    interface_indexes_[plane] = interfaces[plane % interfaces.size()].index;
     address_.ip_addresses[plane] = ip_address;
     address_.ports[plane] = SocketAddress::get_bound_address(get_socket(plane, 0)).get_port();
   }
@@ -175,17 +162,37 @@ std::optional<std::uint32_t> PlaneSockets::find_route_mtu(std::uint32_t plane,
   return std::nullopt;
 }
 
+FileDescriptor PlaneSockets::open_check_socket(std::uint32_t plane) const {
+  const IpAddress& ip_address = address_.ip_addresses[plane];
+  FileDescriptor socket = open_socket(ip_address, 0, false);
+  set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, kRequestedBufferSize);
+  set_socket_option(socket, is_ipv4(ip_address) ? IPPROTO_IP : IPPROTO_IPV6,
+                    is_ipv4(ip_address) ? IP_RECVERR : IPV6_RECVERR, 1);
+  return socket;
+}
+
+Notice PlaneSockets::make_notice(const Peer& peer, std::uint32_t plane, DatagramKind kind,
+                                 std::uint32_t number, std::uint32_t value) const {
+  Notice notice{{peer.identity, address_.identity},
+                kind,
+                static_cast<std::uint8_t>(plane),
+                {},
+                number,
+                value,
+                0};
+  notice.checksum = notice.compute_checksum();
+  return notice;
+}
+
 void PlaneSockets::send_notice(const Peer& peer, std::uint32_t plane, DatagramKind kind,
                                std::uint32_t number, std::uint32_t value) const {
-  Notice notice{{peer.identity, address_.identity}, kind, {}, number, value, 0};
-  notice.checksum = notice.compute_checksum();
+  const Notice notice = make_notice(peer, plane, kind, number, value);
   std::vector<std::byte> bytes(notice.get_datagram_size());
   std::memcpy(bytes.data(), &notice, sizeof(notice));
   const Route route{plane, number % ports_per_plane_};
-  const bool tests_plane = kind == DatagramKind::kMtuProbe || kind == DatagramKind::kMtuProbeReply;
   send_datagram(peer,
-                tests_plane ? peer.working_routes.select_port(route)
-                            : peer.working_routes.select_route(route),
+                kind == DatagramKind::kMtuProbe ? peer.working_routes.select_port(route)
+                                                : peer.working_routes.select_route(route),
                 bytes);
 }
 
@@ -196,28 +203,59 @@ void PlaneSockets::send_introduction(const Peer& peer, Route route, bool is_requ
                     .first(is_request ? sizeof(AddressRequest) : sizeof(Introduction)));
 }
 
-bool PlaneSockets::should_drop_datagram(const Peer& peer, Route route) const {
-  return is_peer_silent(peer, std::chrono::steady_clock::now()) &&
-         read_send_buffer_usage(get_socket(route.plane, route.port_index)) >= kMinDropUsage &&
-         is_neighbor_unresolved(interface_indexes_[route.plane],
-                                peer.plane_addresses[route.plane].get_ip_address());
+// The buffer is read only when all that was sent since the last reading could fill half of it.
+double PlaneSockets::estimate_buffer_usage(Route route) const {
+  SendBuffer& buffer = get_send_buffer(route);
+  const auto compute_usage = [&] {
+    return static_cast<double>(buffer.max_used_size) / static_cast<double>(buffer.capacity);
+  };
+  if (buffer.capacity == 0 || compute_usage() >= kMinDropUsage) {
+    const int socket = get_socket(route.plane, route.port_index);
+    if (buffer.capacity == 0) {
+      buffer.capacity = get_socket_option(socket, SOL_SOCKET, SO_SNDBUF);
+    }
+    int queued_size = 0;
+    ioctl(socket, SIOCOUTQ, &queued_size);
+    buffer.max_used_size = queued_size + buffer.unsent_size;
+  }
+  return compute_usage();
 }
 
-bool PlaneSockets::admit_burst(Peer& peer, Route route) const {
-  const WallTime now = std::chrono::steady_clock::now();
-  WallTime& next_resolution_time = peer.next_resolution_times[route.plane];
-  if (is_peer_silent(peer, now) && now >= next_resolution_time &&
-      read_send_buffer_usage(get_socket(route.plane, route.port_index)) >= kMinResolutionUsage &&
-      !should_drop_datagram(peer, route)) {
-    next_resolution_time = now + kMinResolutionInterval;
-    send_introduction(peer, route, /*is_request=*/false);
+bool PlaneSockets::admit_bytes(const Peer& peer, Route route, std::size_t size,
+                               bool is_burst) const {
+  const double usage = estimate_buffer_usage(route);
+  WallTime& next_check_time = peer.next_neighbor_check_times[route.plane];
+  if (usage >= kMinDropUsage && std::chrono::steady_clock::now() >= next_check_time) {
+    const auto read_state = [&] {
+      return read_neighbor_state(address_.ip_addresses[route.plane],
+                                 peer.plane_addresses[route.plane].get_ip_address());
+    };
+    NeighborState state = read_state();
+    // First bursts to many dead hosts would fill the rest of the buffer.
+    if (state == NeighborState::kAbsent && is_burst && usage >= kMinResolutionUsage) {
+      send_introduction(peer, route, /*is_request=*/false);
+      state = read_state();
+    }
+    if (state == NeighborState::kResolving) {
+      return false;
+    }
+    if (state == NeighborState::kUsable) {
+      next_check_time = std::chrono::steady_clock::now() + kNeighborCheckInterval;
+    }
   }
-  return !should_drop_datagram(peer, route);
+  SendBuffer& buffer = get_send_buffer(route);
+  buffer.max_used_size += estimate_charged_size(size);
+  buffer.unsent_size += is_burst ? estimate_charged_size(size) : 0;
+  return true;
+}
+
+bool PlaneSockets::admit_burst(const Peer& peer, Route route, std::size_t size) const {
+  return admit_bytes(peer, route, size, /*is_burst=*/true);
 }
 
 void PlaneSockets::send_datagram(const Peer& peer, Route route,
                                  std::span<const std::byte> bytes) const {
-  if (should_drop_datagram(peer, route)) {
+  if (!admit_bytes(peer, route, bytes.size(), /*is_burst=*/false)) {
     return;
   }
   const SocketAddress& destination = peer.plane_addresses[route.plane];

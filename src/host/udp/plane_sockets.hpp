@@ -29,26 +29,49 @@ class PlaneSockets {
   [[nodiscard]] std::optional<std::uint32_t> find_route_mtu(std::uint32_t plane,
                                                             const SocketAddress& destination) const;
 
+  // A socket on the address of `plane`, which queues its ICMP errors. Throws
+  // std::system_error.
+  [[nodiscard]] FileDescriptor open_check_socket(std::uint32_t plane) const;
+
   // The kernel queues datagrams to an unresolved neighbor for seconds, in the send buffer that all
-  // peers share. Returns whether `peer` is such a neighbor and that buffer of `route` is half full.
-  [[nodiscard]] bool should_drop_datagram(const Peer& peer, Route route) const;
-  // Returns whether a burst may be sent. In a nearly full buffer it first sends an introduction, so
-  // that a small datagram starts the resolution instead of the burst.
-  [[nodiscard]] bool admit_burst(Peer& peer, Route route) const;
+  // peers share. Returns false if `peer` is behind such a neighbor, and that buffer of `route` is
+  // half full. An admitted burst of `size` bytes counts as queued until finish_burst.
+  [[nodiscard]] bool admit_burst(const Peer& peer, Route route, std::size_t size) const;
+  // Every burst that was admitted on `route` has been sent.
+  void finish_burst(Route route) const { get_send_buffer(route).unsent_size = 0; }
+
+  [[nodiscard]] Notice make_notice(const Peer& peer, std::uint32_t plane, DatagramKind kind,
+                                   std::uint32_t number, std::uint32_t value = 0) const;
 
   // Sends `bytes` at once. A datagram that the kernel refuses is lost like any other.
   void send_datagram(const Peer& peer, Route route, std::span<const std::byte> bytes) const;
-  // The same, for a Notice. It takes one of Peer::working_routes, unless it tests `plane`.
+  // The same, for a Notice. It takes one of Peer::working_routes, unless it is an MTU probe.
   void send_notice(const Peer& peer, std::uint32_t plane, DatagramKind kind, std::uint32_t number,
                    std::uint32_t value) const;
   // The same, for an Introduction or an AddressRequest.
   void send_introduction(const Peer& peer, Route route, bool is_request) const;
 
  private:
+  // Sizes are those that the kernel charges.
+  struct SendBuffer {
+    std::size_t capacity = 0;       // 0 before the first reading.
+    std::size_t max_used_size = 0;  // At the latest reading, plus all that was admitted since.
+    std::size_t unsent_size = 0;    // Admitted in the current batch.
+  };
+
+  [[nodiscard]] SendBuffer& get_send_buffer(Route route) const {
+    return send_buffers_[route.plane * ports_per_plane_ + route.port_index];
+  }
+  // The used fraction of the send buffer of `route`, or any value below kMinDropUsage if it is.
+  [[nodiscard]] double estimate_buffer_usage(Route route) const;
+  // As admit_burst. With `is_burst`, it may send a small datagram to start a resolution.
+  [[nodiscard]] bool admit_bytes(const Peer& peer, Route route, std::size_t size,
+                                 bool is_burst) const;
+
   std::uint32_t ports_per_plane_;
   EndpointAddress address_;
-  std::array<std::uint32_t, backend::kMaxUdpPlaneCount> interface_indexes_{};  // By plane.
   std::vector<FileDescriptor> sockets_;
+  mutable std::vector<SendBuffer> send_buffers_;  // Of each of `sockets_`.
 };
 
 }  // namespace spray::udp

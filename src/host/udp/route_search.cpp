@@ -12,15 +12,20 @@ constexpr std::uint8_t kReplyStage = 1;
 // Several times the cost of a system call, so that thousands of searches cannot occupy a host.
 constexpr Picoseconds kProbeInterval = std::chrono::microseconds{20};
 
-// A stage waits for the slower routes of the previous one for timeout / kCollectionDivisor.
+// A stage waits for the slower routes of the previous one for period / kCollectionDivisor.
 constexpr std::int64_t kCollectionDivisor = 64;
-constexpr Picoseconds kMaxCollectionTime = std::chrono::milliseconds{80};  // Timeouts can differ.
+
+// A long timeout is for outages, and must not delay the search for a route that works.
+constexpr Picoseconds kMaxPeriod = std::chrono::seconds{5};
 
 }  // namespace
 
 RouteSearch::RouteSearch(const PlaneSockets& sockets, PeerTable& peers,
                          const transport::Endpoint& endpoint, Picoseconds timeout)
-    : sockets_(sockets), peers_(peers), endpoint_(endpoint), timeout_(timeout) {
+    : sockets_(sockets),
+      peers_(peers),
+      endpoint_(endpoint),
+      period_(std::min(timeout, kMaxPeriod)) {
   for (std::uint32_t plane = 0; plane < sockets.get_address().plane_count; ++plane) {
     for (std::uint32_t port_index = 0; port_index < sockets.get_ports_per_plane(); ++port_index) {
       local_routes_.add_route({plane, port_index});
@@ -28,12 +33,16 @@ RouteSearch::RouteSearch(const PlaneSockets& sockets, PeerTable& peers,
   }
 }
 
-void RouteSearch::check_connection(NicId id, Picoseconds probe_round_trip, Picoseconds now) {
-  if (!is_stalled(id, now)) {
+void RouteSearch::check_connection(NicId id, const WindowLimiter& limiter, Picoseconds now,
+                                   WallTime wall_time) {
+  // The stall can come from a full queue, which the searches of many senders would keep full.
+  const bool is_peer_heard = wall_time < peers_.get_peer(id).last_packet_time +
+                                             std::chrono::ceil<WallTime::duration>(period_ / 3);
+  if (!is_stalled(id, now) || (is_peer_heard && limiter.may_have_full_queue(id, now))) {
     return;
   }
-  // The stall can come from a full queue, which the searches of many senders would keep full.
-  const Picoseconds interval = std::max(timeout_ / 8, 8 * probe_round_trip);
+  const Picoseconds interval = std::max(std::max(period_, endpoint_.get_stall_time(id, now)) / 8,
+                                        8 * limiter.get_probe_round_trip(id));
   if (const auto search_time = states_[id].search_time;
       !search_time || now >= *search_time + interval) {
     queue_stage(id, kRequestStage, now);
@@ -70,7 +79,7 @@ bool RouteSearch::handle_probe(NicId source, std::span<const std::byte> bytes, P
   if (probe.stage != kRequestStage) {
     Peer& peer = peers_.get_peer(source);
     peer.working_routes = probe.arrived_routes;
-    peer.route_expiry_time = wall_time + std::chrono::ceil<WallTime::duration>(2 * timeout_);
+    peer.route_expiry_time = wall_time + std::chrono::ceil<WallTime::duration>(2 * period_);
   }
   if (const auto next_stage = static_cast<std::uint8_t>(probe.stage + 1);
       next_stage < RouteProbe::kStageCount) {
@@ -78,8 +87,7 @@ bool RouteSearch::handle_probe(NicId source, std::span<const std::byte> bytes, P
     if (transport::compute_distance(state.search_number, probe.search_number) > 0) {
       state.search_number = probe.search_number;
       state.arrived_routes = {};
-      queue_stage(source, next_stage,
-                  now + std::min(timeout_ / kCollectionDivisor, kMaxCollectionTime));
+      queue_stage(source, next_stage, now + period_ / kCollectionDivisor);
     }
     state.arrived_routes.add_route({probe.plane, probe.port_index});
   }

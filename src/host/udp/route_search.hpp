@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "host/udp/plane_sockets.hpp"
+#include "host/udp/window_limiter.hpp"
 #include "transport/endpoint.hpp"
 
 namespace spray::udp {
@@ -14,7 +15,8 @@ namespace spray::udp {
 //
 // A search has three stages, and each is a RouteProbe on every route: the request, the peer's reply
 // with the routes on which the request arrived, and a report of those on which the reply arrived.
-// Each end then keeps its Peer::working_routes for two timeouts.
+// Each end then keeps its Peer::working_routes for two search periods. The period is the timeout,
+// but at most 5 s.
 class RouteSearch {
  public:
   // The references must outlive the search.
@@ -22,7 +24,8 @@ class RouteSearch {
               Picoseconds timeout);
 
   // Starts a search if one is due. Call for each query or probe to `id`.
-  void check_connection(NicId id, Picoseconds probe_round_trip, Picoseconds now);
+  void check_connection(NicId id, const WindowLimiter& limiter, Picoseconds now,
+                        WallTime wall_time);
   // Returns false if `bytes` is no valid RouteProbe.
   [[nodiscard]] bool handle_probe(NicId source, std::span<const std::byte> bytes, Picoseconds now,
                                   WallTime wall_time);
@@ -53,14 +56,14 @@ class RouteSearch {
   };
 
   [[nodiscard]] bool is_stalled(NicId id, Picoseconds now) const {
-    return endpoint_.get_stall_time(id, now) >= timeout_ / 3;
+    return endpoint_.get_stall_time(id, now) >= period_ / 3;
   }
   void queue_stage(NicId id, std::uint8_t stage, Picoseconds due_time);
 
   const PlaneSockets& sockets_;
   PeerTable& peers_;
   const transport::Endpoint& endpoint_;
-  Picoseconds timeout_;
+  Picoseconds period_;
   RouteSet local_routes_;
   std::unordered_map<NicId, PeerState> states_;  // Of the peers that have had a search.
   std::deque<QueuedStage> queue_;

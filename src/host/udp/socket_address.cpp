@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <memory>
 #include <optional>
@@ -88,8 +89,7 @@ LocalInterface resolve_entry(const std::string& entry,
   for (const InterfaceAddress& candidate : candidates) {
     if (candidate.name == entry || candidate.address == address ||
         (address && is_ipv4_loopback(*address) && is_ipv4_loopback(candidate.address))) {
-      return {address.value_or(candidate.address), read_interface_mtu(candidate.name),
-              if_nametoindex(candidate.name.c_str())};
+      return {address.value_or(candidate.address), read_interface_mtu(candidate.name)};
     }
   }
   throw InputError(
@@ -102,6 +102,10 @@ LocalInterface resolve_entry(const std::string& entry,
 
 bool is_ipv4(const IpAddress& address) {
   return std::equal(address.begin(), address.begin() + kIpv4Offset, kIpv4Prefix.begin());
+}
+
+bool is_loopback(const IpAddress& address) {
+  return is_ipv4_loopback(address) || address == std::bit_cast<IpAddress>(in6addr_loopback);
 }
 
 std::string format_ip_address(const IpAddress& address) {

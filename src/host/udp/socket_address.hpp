@@ -15,6 +15,7 @@ namespace spray::udp {
 using IpAddress = std::array<std::uint8_t, 16>;
 
 [[nodiscard]] bool is_ipv4(const IpAddress& address);
+[[nodiscard]] bool is_loopback(const IpAddress& address);
 [[nodiscard]] std::string format_ip_address(const IpAddress& address);
 
 // An IP address and a port in the form that the socket calls take.
@@ -43,7 +44,6 @@ class SocketAddress {
 struct LocalInterface {
   IpAddress address;
   std::uint32_t mtu;  // Bytes of an IP packet.
-  std::uint32_t index;
 };
 
 // Resolves comma-separated local IP addresses and interface names. A name stands for the

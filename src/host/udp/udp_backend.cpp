@@ -31,12 +31,6 @@ constexpr auto kMaxProgressGap = 2ms;
 // How often the progress thread checks that the application is still polling.
 constexpr auto kStandbyPeriod = 500us;
 
-// A closing endpoint answers until no data has arrived for kLingerQuietTime, and repeats its
-// acknowledgements before and after. Otherwise the loss of the last one would fail a placed write.
-constexpr auto kLingerQuietTime = 60ms;
-constexpr auto kMaxLingerTime = 400ms;
-constexpr auto kMaxRepeatTime = 80ms;  // After kMaxLingerTime.
-
 // Keeps the progress thread in standby during its life, and for kPollingGap more. It starts before
 // the wait for the driver's lock, or the two threads would take turns, with a wake-up each time.
 class PollingScope {
@@ -209,7 +203,10 @@ class UdpBackend final : public backend::Backend {
       while (!is_stopping_) {
         run_thread_step();
       }
-      linger_after_close();
+      driver_.begin_close();
+      while (const std::optional<WallTime> deadline = driver_.continue_close()) {
+        sleep_until(*deadline, true);
+      }
     } catch (const std::exception&) {
       const auto lock = lock_driver();
       failure_ = std::current_exception();
@@ -236,39 +233,6 @@ class UdpBackend final : public backend::Backend {
       const WallTime deadline = thread_deadline_ = driver_.get_next_deadline();
       lock.unlock();
       sleep_until(deadline, true);
-    }
-  }
-
-  void linger_after_close() {
-    driver_.begin_close();
-    const WallTime start_time = Clock::now();
-    const WallTime limit = start_time + kMaxLingerTime;
-    driver_.repeat_acknowledgements(limit);
-    while (true) {
-      driver_.make_progress();
-      const WallTime end = std::min(limit, driver_.get_last_data_time() + kLingerQuietTime);
-      if (Clock::now() >= end) {
-        break;
-      }
-      sleep_until(std::min(end, driver_.get_next_deadline()), true);
-    }
-    answer_waiting_peers(start_time + driver_.get_timeout());
-    driver_.repeat_acknowledgements(std::max(limit, Clock::now()) + kMaxRepeatTime);
-  }
-
-  // A peer that still asks for the acknowledgement of placed data has received none of the copies.
-  void answer_waiting_peers(WallTime limit) {
-    while (true) {
-      const WallTime now = Clock::now();
-      const WallTime end =
-          std::min({limit, driver_.find_acknowledgement_wait_end(), now + kLingerQuietTime});
-      if (now >= end) {
-        return;
-      }
-      while (Clock::now() < end) {
-        sleep_until(std::min(end, driver_.get_next_deadline()), true);
-        driver_.make_progress();
-      }
     }
   }
 

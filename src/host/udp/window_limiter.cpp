@@ -19,6 +19,13 @@ constexpr std::uint32_t kRequestSize = 4 << 10;
 // A pause grows with the number of senders, so this bounds the rate of all their queries.
 constexpr std::int64_t kMaxQueriesPerPause = 64;
 
+// A longer one includes a pause of the peer, which must not delay the next repair.
+constexpr Picoseconds kMaxProbeRoundTrip = std::chrono::seconds{1};
+
+// In round trips of a probe: the longest query interval, and the stall that a queue explains.
+constexpr std::int64_t kMaxBackoffRoundTripCount = 8;
+constexpr std::int64_t kQueueStallRoundTripCount = 32;
+
 }  // namespace
 
 WindowLimiter::WindowLimiter(transport::Endpoint& endpoint,
@@ -62,6 +69,7 @@ void WindowLimiter::record_acknowledgement(NicId peer) {
   }
   Connection& connection = connections_[peer];
   const Picoseconds probe_round_trip = std::exchange(connection.probe_round_trip, Picoseconds{0});
+  connection.stall_query_interval = Picoseconds{0};
   if (connection.state == State::kStarting) {
     set_state(peer, State::kOpen, kNoPacketLimit);
   } else if (probe_round_trip != Picoseconds{0}) {
@@ -71,11 +79,22 @@ void WindowLimiter::record_acknowledgement(NicId peer) {
 
 // The transport measures round trips only on data. A full queue that passes only small packets
 // would leave its timers short, and the queries and their replies would keep that queue full.
-void WindowLimiter::record_probe_round_trip(NicId peer, Picoseconds round_trip) {
+void WindowLimiter::record_probe_round_trip(NicId peer, Picoseconds round_trip, Picoseconds now) {
   if (peer < connections_.size() && connections_[peer].write_count != 0) {
-    connections_[peer].probe_round_trip = std::min(round_trip, max_pause_time_ / 4);
+    Connection& connection = connections_[peer];
+    connection.probe_round_trip = std::min({round_trip, max_pause_time_ / 4, kMaxProbeRoundTrip});
+    const Picoseconds backoff =
+        std::min({endpoint_.get_stall_time(peer, now) / 2, kMaxBackoffRoundTripCount * round_trip,
+                  max_pause_time_, kMaxProbeRoundTrip});
+    connection.stall_query_interval = std::max(connection.probe_round_trip, backoff);
     apply_limits(peer);
   }
+}
+
+// A peer that answers fails a stalled write only after two timeouts, so one is left for the search.
+bool WindowLimiter::may_have_full_queue(NicId peer, Picoseconds now) const {
+  return endpoint_.get_stall_time(peer, now) <
+         std::min(kQueueStallRoundTripCount * get_probe_round_trip(peer), 4 * max_pause_time_);
 }
 
 void WindowLimiter::handle_command(const FlowCommand& command, Picoseconds now) {
@@ -121,7 +140,7 @@ void WindowLimiter::apply_limits(NicId peer) {
   const Picoseconds pause_interval =
       connection.state == State::kOpen ? Picoseconds{0} : connection.min_query_interval;
   endpoint_.limit_flow(
-      peer, {connection.packet_limit, std::max(pause_interval, connection.probe_round_trip)});
+      peer, {connection.packet_limit, std::max(pause_interval, connection.stall_query_interval)});
 }
 
 }  // namespace spray::udp

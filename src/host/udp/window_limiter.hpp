@@ -22,11 +22,15 @@ class WindowLimiter {
   void record_completion(NicId peer, WallTime now);
   // `peer` has reported that data arrived. A pause would have come first.
   void record_acknowledgement(NicId peer);
-  // A probe has returned from `peer`. Until data is acknowledged, no query precedes `round_trip`.
-  void record_probe_round_trip(NicId peer, Picoseconds round_trip);
+  // A probe has returned from `peer`. Until data is acknowledged, no query precedes `round_trip`,
+  // or a multiple that grows with the stall.
+  void record_probe_round_trip(NicId peer, Picoseconds round_trip, Picoseconds now);
   [[nodiscard]] Picoseconds get_probe_round_trip(NicId peer) const {
     return peer < connections_.size() ? connections_[peer].probe_round_trip : Picoseconds{0};
   }
+  // Whether the stall of the connection is short beside that round trip, so that a full queue
+  // explains it. MTU probes and route searches would then take the place of the data.
+  [[nodiscard]] bool may_have_full_queue(NicId peer, Picoseconds now) const;
   void handle_command(const FlowCommand& command, Picoseconds now);
 
   void end_expired_pauses(Picoseconds now);
@@ -42,7 +46,8 @@ class WindowLimiter {
     std::uint32_t write_count = 0;  // Outstanding.
     WallTime restart_time;          // From then on, a post on the idle connection starts small.
     std::uint32_t packet_limit = UINT32_MAX;
-    Picoseconds probe_round_trip{0};  // The latest since the last ACK of data.
+    Picoseconds probe_round_trip{0};      // The latest since the last ACK of data.
+    Picoseconds stall_query_interval{0};  // From that round trip.
     Picoseconds pause_end_time{0};
     Picoseconds min_query_interval{0};  // From the longest pause of its latest writes.
     std::uint64_t start_size = 0;       // Bytes posted since it last started small.

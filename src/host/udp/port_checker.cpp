@@ -1,0 +1,97 @@
+#include "host/udp/port_checker.hpp"
+
+#include <linux/errqueue.h>
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace spray::udp {
+
+PlaneMask PortChecker::check_ports(NicId id) {
+  Peer& peer = peers_.get_peer(id);
+  PortChecks& checks = peer.port_checks;
+  if (checks.silence_start_time != peer.last_packet_time) {
+    checks = {peer.last_packet_time, checks.silence_number + 1};
+  }
+  receive_refusals();
+  // A live peer gets one check. On loopback the refusal precedes the end of the send.
+  for (std::uint32_t plane = 0; plane < peer.known_plane_count; ++plane) {
+    if ((checks.refused_planes >> plane & 1U) == 0 && (plane == 0 || checks.refused_planes != 0)) {
+      send_check(peer, plane);
+      receive_refusals();
+    }
+  }
+  return checks.refused_planes;
+}
+
+void PortChecker::send_check(const Peer& peer, std::uint32_t plane) try {
+  const auto& addresses = sockets_.get_address().ip_addresses;
+  std::optional<FileDescriptor>& socket =
+      check_sockets_[std::ranges::find(addresses, addresses[plane]) - addresses.begin()];
+  if (!socket) {
+    socket.emplace(sockets_.open_check_socket(plane));
+  }
+  const Notice check =
+      sockets_.make_notice(peer, plane, DatagramKind::kPortCheck, peer.port_checks.silence_number);
+  const SocketAddress& destination = peer.plane_addresses[plane];
+  sendto(socket->get_value(), &check, sizeof(check), 0, destination.get_data(),
+         destination.get_size());
+} catch (const std::system_error&) {
+  return;  // Without a file descriptor the timeout applies.
+}
+
+void PortChecker::receive_refusals() {
+  for (const std::optional<FileDescriptor>& socket : check_sockets_) {
+    while (socket && (receive_refusal(socket->get_value(), MSG_ERRQUEUE) ||
+                      receive_refusal(socket->get_value(), 0))) {
+    }
+  }
+}
+
+// An ICMP error quotes the check. Other errors, such as "host unreachable", describe an outage.
+bool PortChecker::receive_refusal(int socket, int flags) {
+  Notice notice{};
+  iovec vector{&notice, sizeof(notice)};
+  alignas(cmsghdr)
+      std::array<std::byte, CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6))>
+          control{};
+  msghdr message{};
+  message.msg_iov = &vector;
+  message.msg_iovlen = 1;
+  message.msg_control = control.data();
+  message.msg_controllen = control.size();
+  const ssize_t size = recvmsg(socket, &message, flags);
+  if (size < 0) {
+    return false;
+  }
+  sock_extended_err error{};
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr && flags != 0) {
+    std::memcpy(&error, CMSG_DATA(header), sizeof(error));
+  }
+  const bool is_refusal =
+      flags != 0 ? error.ee_errno == ECONNREFUSED : notice.kind == DatagramKind::kPortRefusal;
+  const std::optional<NicId> id = peers_.find_peer(notice.envelope.destination);
+  if (is_refusal && id && size == sizeof(notice) && notice.checksum == notice.compute_checksum() &&
+      notice.envelope.source == sockets_.get_address().identity) {
+    Peer& peer = peers_.get_peer(*id);
+    if (notice.number == peer.port_checks.silence_number && notice.plane < peer.known_plane_count) {
+      peer.port_checks.refused_planes |= PlaneMask{1} << notice.plane;
+    }
+  }
+  return true;
+}
+
+// The refusal tells no more than the kernel's would, and is no larger than the check.
+void PortChecker::refuse_check(const ReceivedDatagram& datagram) const {
+  Notice notice{};
+  std::memcpy(&notice, datagram.bytes.data(), sizeof(notice));
+  if (notice.kind == DatagramKind::kPortCheck && notice.checksum == notice.compute_checksum()) {
+    notice.kind = DatagramKind::kPortRefusal;
+    notice.checksum = notice.compute_checksum();
+    sendto(sockets_.get_socket(datagram.plane, 0), &notice, sizeof(notice), 0,
+           datagram.source->get_data(), datagram.source->get_size());
+  }
+}
+
+}  // namespace spray::udp
