@@ -172,7 +172,7 @@ TEST_F(WaitingSenderTest, TimesOutOnlyAfterTheKeepalivesEnd) {
   EXPECT_EQ(endpoint_.poll_completion().value().status, transport::WriteStatus::kTimeout);
 }
 
-TEST_F(WaitingSenderTest, QueriesWithinTheLingerTimeOfAClose) {
+TEST_F(WaitingSenderTest, FirstQueryOfANewEndpointComesWithin60Milliseconds) {
   run_for(59ms);
   EXPECT_GT(endpoint_.get_counters().control_packets, 0);
 }

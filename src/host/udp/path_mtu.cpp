@@ -140,8 +140,10 @@ void PathMtuDiscovery::handle_retest_reply(Peer& peer, std::uint32_t plane, cons
   if (path.probed_payload_size == PathMtu::kUnlimited) {
     path.failed_retest_count = path.missing_part_count = 0;
   }
-  if (reply.number != ~path.retest_count || path.missing_part_count == 0 ||
-      --path.missing_part_count != 0) {
+  if (reply.number != ~path.retest_count || path.missing_part_count == 0) {
+    return;
+  }
+  if (--path.missing_part_count != 0) {
     return;
   }
   if (++path.failed_retest_count < kConfirmingRetestCount) {

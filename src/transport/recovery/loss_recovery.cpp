@@ -141,7 +141,8 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
   float skew = 0;
   if (!profile.is_fabric()) {
     // A long pause of a host must not stretch the timers of later losses up to the timeout.
-    rtt = std::min(rtt, convert_to_float(profile.config.timeout / 16));
+    rtt =
+        std::min(rtt, convert_to_float(std::min(profile.config.timeout / 16, profile.max_backoff)));
   } else if ((stripe.outstanding & ~(arrived | result.outcomes.trimmed)) == 0) {
     skew = convert_to_float(
         std::min(now - result.arrival_time, profile.ack_delay + profile.max_extra_ack_delay));
