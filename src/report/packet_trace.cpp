@@ -250,7 +250,7 @@ class TraceFormatter {
       return get_control_name(first.header.kind);
     }
     if (first.outcome == HopOutcome::kDuplicated) {
-      return get_packet_class_name(first);
+      return is_trimmed(first) ? "header" : "data";
     }
     const bool is_new = sent_packets_.insert(get_data_key(first)).second;
     if (first.link.hop != Hop::kNicToLeaf) {
