@@ -101,3 +101,4 @@ class FaultCostTest(CliTestCase):
 
         rows = re.findall(r">(\d): \w+ [^<]*on [\w-]+-link", page.partition('id="faults"')[2])
         self.assertEqual(rows[:2], ["8", "7"])
+        self.assertIn("Costliest fault: down on nic-link (nic 6, plane 2)", page)

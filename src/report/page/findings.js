@@ -107,6 +107,7 @@ function showFindings() {
   const receiverSteps = data.step_details.length <= 2 ? data.step_details : [slowestStep];
   const findings = [
     findErrors(),
+    findCostliestFault(),
     findBottleneck(),
     ...findCriticalPath(),
     findSlowBlock(),

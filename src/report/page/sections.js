@@ -47,11 +47,18 @@ function showHeader() {
 function showFigures() {
   const {writes} = data;
   const {count: stepCount, failed: failedStepCount} = data.step_ns;
-  const stepText = data.finished_step_count > 1 ? `in step ${slowestStep.step}, the slowest` : "";
+  const slowdownText = [
+    data.finished_step_count > 1 ? `in step ${slowestStep.step}, the slowest` : "over the ideal",
+    slowestStep.ideal_ns > slowestStep.fault_free_ideal_ns &&
+      `${formatNumber(slowestStep.slowest_ns / slowestStep.fault_free_ideal_ns, 3)} over the ` +
+        "ideal without faults",
+  ]
+    .filter(Boolean)
+    .join("; ");
   const figures = [
     failedStepCount > 0
       ? ["Failed steps", formatNumber(failedStepCount), `of ${formatCount(stepCount, "step")}`]
-      : ["Slowdown", formatNumber(slowestStep.slowdown, 3), stepText || "slowest write over ideal"],
+      : ["Slowdown", formatNumber(slowestStep.slowdown, 3), slowdownText],
     [
       "Slowest write",
       formatOutcomeTime(getStepTime(slowestStep), failedStepCount > 0),
@@ -334,7 +341,25 @@ function formatFaultSteps(fault) {
     : formatNumber(fault.delayed_steps || null);
 }
 
+function findCostliestFault() {
+  const [fault] = data.faults;
+  if (!fault || fault.failed_steps + fault.delayed_steps === 0) {
+    return null;
+  }
+  return [
+    `Costliest fault: ${fault.description}, from ${formatTime(fault.start_ns)}.`,
+    fault.failed_steps > 0
+      ? `It made ${formatCount(fault.failed_steps, "step")} fail.`
+      : `It added ${formatTime(fault.ideal_cost_ns + fault.repair_cost_ns)} to ` +
+        `${formatCount(fault.delayed_steps, "step")}.`,
+  ];
+}
+
 function showFaults() {
+  if (data.faults.length === 0) {
+    document.getElementById("faults").parentElement.remove();
+    return;
+  }
   const repair = data.loss_repair_ns;
   setContent(
     "faults",
@@ -354,16 +379,13 @@ function showFaults() {
         ["Lowest pace", (fault) => formatNumber(fault.pace?.score ?? null, 2)],
         ["In use again after", (fault) => formatTime(fault.reuse_ns)],
       ],
-      "The scenario has no fault.",
     ),
     describeOmission(data.faults.length, setup.fault_count, "faults that cost most"),
-    data.faults.length === 0
-      ? ""
-      : createNote(
-          "The costliest first. The ideal cost is what a fault adds to the steps' ideal times. The " +
-            "repair cost is their further wait for a last packet that it destroyed. Indirect " +
-            "effects are in neither; spray run --control measures the whole cost.",
-        ),
+    createNote(
+      "The costliest first. The ideal cost is what a fault adds to the steps' ideal times. The " +
+        "repair cost is their further wait for a last packet that it destroyed. Indirect " +
+        "effects are in neither; spray run --control measures the whole cost.",
+    ),
     repair.count === 0
       ? ""
       : createNote(
