@@ -31,13 +31,14 @@ each pass took 4.09 ms, where (2 + 4 - 1) x 2 = 10 ms is the least. The bubble i
 | --- | --- | --- |
 | All stages in step (before) | 1,156 | 4.09 ms |
 | Add SimAI's bubble as compute | 1,156 | Not built: a slow stage would delay no other, and the fabric would never be partly idle |
-| Blocks for each stage | About 14,000, above the limit of 4,096 | Not built |
+| Blocks for each stage | About 14,000, above the limit | Not built |
 | Stage s one slot behind stage s - 1; stages with equal rows and elapsed time share a block (chosen) | 1,606; 3,552 with `ga` raised from 24 to 64 | 10.14 ms |
 
 Blocks are no barriers, so sharing one adds no wait. The ring needed `wrap = false`, since only the virtual stages send from the last stage to the first.
 
 - Sharing needs equal tasks. An even split of all 1,789 rows into 192 tasks drifts against the layers, and hardly two are equal. Without the 6 gradient and
   7 optimizer rows, 1,776 = 24 x 74 remain.
+- The further blocks would have made large files that used to import pass the limits. Those now count the NICs of each block's own hosts, and allow 8,192 blocks instead of 4,096.
 - `compute` only delays a post. The last stage posts nothing in the forward pass, so the wait for its next input would have dropped its compute time. That is harmless for equal tasks,
   but loses the longest task's excess otherwise. It now ends each task with a write of 0 bytes.
 - The published file on 384 GPUs with every size cut to 4 KiB went from 4,550 to 5,004 ms, or 10% and not 5.7%: each further stage adds the longest task, and

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -27,17 +26,14 @@ inline constexpr std::uint32_t kMaxNicsPerHost = 1024;
 inline constexpr std::uint32_t kMaxRepeatCount = 1'000'000;  // Of steps, writes and rounds.
 inline constexpr std::uint32_t kMaxOverlappingWriteCount = 1024;
 inline constexpr double kMaxSkew = 10.0;
-inline constexpr std::size_t kMaxTrafficBlockCount = 4096;
+inline constexpr std::size_t kMaxTrafficBlockCount = 8192;
 inline constexpr std::size_t kMaxBlockNameSize = 100;
-inline constexpr std::size_t kMaxBlockNicCount = 1 << 26;  // Traffic blocks times NICs.
+inline constexpr std::size_t kMaxBlockNicCount =
+    1 << 26;  // The sum over the blocks of their hosts' NICs.
 inline constexpr std::uint32_t kMaxFaultCount = 100'000;
 inline constexpr std::size_t kMaxScenarioFileSize = std::size_t{64} << 20;
 inline constexpr std::size_t kMaxListFileSize = std::size_t{2} << 30;
 inline constexpr std::size_t kMaxListRowSize = std::size_t{256} << 10;
 inline constexpr std::size_t kMaxListRowCount = 50'000'000;
-
-constexpr std::size_t get_max_block_count(std::uint32_t nic_count) {
-  return std::min(kMaxTrafficBlockCount, kMaxBlockNicCount / nic_count);
-}
 
 }  // namespace spray

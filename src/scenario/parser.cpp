@@ -147,8 +147,7 @@ Scenario parse_root(const DocumentNode& document, const std::filesystem::path& d
     scenario.output = parse_output(*output, scenario.fabric);
   }
   const Topology topology(scenario.fabric);
-  const std::size_t max_block_count = get_max_block_count(scenario.fabric.get_nic_count());
-  scenario.traffic = parse_traffic(read_blocks(root, "traffic", max_block_count), topology,
+  scenario.traffic = parse_traffic(read_blocks(root, "traffic", kMaxTrafficBlockCount), topology,
                                    scenario.job.step_count, directory);
   FaultParser fault_parser(scenario, topology);
   for (const ValueReader& block : read_blocks(root, "fault", kMaxFaultCount)) {

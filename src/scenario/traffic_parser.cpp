@@ -318,9 +318,18 @@ std::vector<TrafficBlock> parse_traffic(std::span<const ValueReader> values,
                                         const std::filesystem::path& directory) {
   std::vector<TableReader> tables;
   std::vector<TrafficBlock> blocks;
+  std::size_t nic_count = 0;
   for (const ValueReader& value : values) {
     blocks.push_back(
         parse_traffic_block(tables.emplace_back(value, kTrafficKeys), topology, directory));
+    nic_count +=
+        std::size_t{blocks.back().hosts.get_host_count()} * topology.get_config().nics_per_host;
+    if (nic_count > kMaxBlockNicCount) {
+      throw InputError(
+          fmt::format("{}: more than the limit of {} [[traffic]] tables of this size; all together "
+                      "may have {} NICs",
+                      value.get_node().location, blocks.size() - 1, kMaxBlockNicCount));
+    }
   }
   resolve_dependencies(tables, blocks);
   check_dependencies(tables, blocks, step_count);

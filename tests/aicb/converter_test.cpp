@@ -91,6 +91,16 @@ TEST(ConverterTest, BuildsTheGroupsOfEachParallelism) {
   EXPECT_THAT(list_sizes(scenario, 57), Contains(Pair(33, 1600 * 15 / 16 / 4)));
 }
 
+TEST(ConverterTest, TheStagesOfALargePipelineShareBlocks) {
+  const std::vector<std::string> rows(24 * 16,
+                                      "a -1 9 ALLTOALL_EP 800 9 ALLTOALL_EP 800 0 NONE 0 0");
+  const Scenario scenario =
+      import_text(make_file("8 ep: 4 pp: 16 vpp: 8 ga: 24 all_gpus: 49152 pp_comm: 500", rows));
+
+  // Each stage has 768 collectives and about 384 transfers, in 192 + 15 slots of each pass.
+  EXPECT_NEAR(static_cast<double>(scenario.traffic.size()), (768 + 384) * 207.0 / 192, 10);
+}
+
 TEST(ConverterTest, AnAllReduceSendsTheBytesOfARingThroughAllRanks) {
   const std::string text =
       make_file("2 all_gpus: 16", {"a -1 0 NONE 0 0 NONE 0 0 ALLREDUCE 8388608 0"});

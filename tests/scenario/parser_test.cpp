@@ -165,8 +165,11 @@ TEST(ParserTest, LimitsTrafficBlocksByFabricSize) {
     text += "[[traffic]]\npattern = 'ring'\nsize = 1\n";
   }
 
-  EXPECT_EQ(capture_text_error(text),
-            "job.toml:1539: more than the limit of 512 [[traffic]] tables");
+  EXPECT_EQ(
+      capture_text_error(text),
+      "job.toml:1539: more than the limit of 512 [[traffic]] tables of this size; all together "
+      "may have 67108864 NICs");
+  EXPECT_NO_THROW(parse_scenario(text + "hosts = '0-1'", {"traffic.0.hosts=0-1"}));
 }
 
 TEST(WriterTest, SampleScenariosParseBackUnchanged) {

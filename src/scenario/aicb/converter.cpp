@@ -353,12 +353,12 @@ class Converter {
     if (!transfer.pattern) {
       workload_->throw_error(line_number, "a BROADCAST between hosts is not supported");
     }
-    if (const std::size_t limit = get_max_block_count(workload_->gpu_count);
-        block_names_.size() == limit) {
+    block_nic_count_ += group.stages.size() * get_hosts_per_stage() * options_.gpus_per_host;
+    if (block_names_.size() == kMaxTrafficBlockCount || block_nic_count_ > kMaxBlockNicCount) {
       workload_->throw_error(
           line_number,
           fmt::format("more than the limit of {} traffic blocks; import a part with --rows",
-                      limit));
+                      block_names_.size()));
     }
     block_names_.push_back(name);
     std::string& text = result_.scenario_text;
@@ -392,6 +392,7 @@ class Converter {
   ImportOptions options_;
   ImportResult result_;
   std::vector<std::string> block_names_;
+  std::size_t block_nic_count_ = 0;
   std::vector<Progress> stages_;  // One if the whole pipeline is on a single host.
 };
 
