@@ -16,7 +16,7 @@ install(TARGETS spray)
 install(FILES ${manual_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/spray)
 install(FILES README.md CHANGELOG.md TYPE DOC)
-install(DIRECTORY docs examples TYPE DOC)
+install(DIRECTORY deploy docs examples TYPE DOC)
 install(DIRECTORY third_party TYPE DOC FILES_MATCHING PATTERN "LICENSE*")
 
 set(CPACK_GENERATOR DEB)

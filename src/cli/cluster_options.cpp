@@ -105,9 +105,11 @@ cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
   options.open_mode = resumes      ? cluster::OpenMode::kResume
                       : overwrites ? cluster::OpenMode::kOverwrite
                                    : cluster::OpenMode::kCreate;
+  options.resumes = resumes;
   options.expects_successor = is_interrupted_by_sigterm;
   if (!listen_address.empty()) {
     options.listen_address = cluster::parse_address(listen_address, "--listen");
+    options.replicates_record = true;
     options.secret = cluster::load_secret(token_file);
   }
   options.local_worker_count = std::max(local_worker_count, listen_address.empty() ? 1U : 0U);

@@ -314,6 +314,8 @@ class SlowCoordinatorLossTest(ClusterTestCase):
     def test_rows_that_the_record_counts_are_missing(self) -> None:
         self.cut_power_after_checkpoint()
         self.write_file("out/writes.csv", "step")
+        for path in self.directory.glob("state*/*-8000*.leaf"):  # The copies of the results.
+            path.unlink()
         coordinator = self.resume_on_three_workers()
         coordinator.wait_for_log("starts at 0us")
         self.assert_undisturbed_results(coordinator, 0)

@@ -124,6 +124,12 @@ CheckpointStore::CheckpointStore(fs::path state_directory)
   storage_id_ = hash_values(get_machine_id(), status.st_dev, status.st_ino);
 }
 
+std::uint64_t CheckpointStore::measure_free_size() const {
+  std::error_code error;
+  const fs::space_info space = fs::space(state_directory_, error);
+  return error ? 0 : space.available;
+}
+
 bool CheckpointStore::write_image(const ImageId& id, ByteSpan image) const {
   try {
     create_private_directory(state_directory_);

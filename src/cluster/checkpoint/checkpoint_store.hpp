@@ -52,6 +52,9 @@ class CheckpointStore {
   // Equal for the workers that share the directory on one machine.
   [[nodiscard]] std::uint64_t get_storage_id() const { return storage_id_; }
 
+  // In bytes; 0 if the directory is unusable.
+  [[nodiscard]] std::uint64_t measure_free_size() const;
+
   // Returns whether the image is on disk.
   [[nodiscard]] bool write_image(const ImageId& id, ByteSpan image) const;
 

@@ -60,6 +60,10 @@ std::optional<TakeCheckpoint> CheckpointSchedule::poll_request(Clock::time_point
   return TakeCheckpoint{++last_sequence_, {}};
 }
 
+void CheckpointSchedule::skip_sequences(std::uint64_t last_sequence) {
+  last_sequence_ = std::max(last_sequence_, last_sequence);
+}
+
 void CheckpointSchedule::abandon_checkpoint() { outcome_.reset(); }
 
 bool CheckpointSchedule::awaits_image(std::uint32_t leaf) const {

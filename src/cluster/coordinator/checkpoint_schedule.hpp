@@ -37,6 +37,9 @@ class CheckpointSchedule {
   // Returns a directive if a checkpoint is due and none is in progress.
   std::optional<TakeCheckpoint> poll_request(Clock::time_point now);
 
+  // The next checkpoint gets a sequence above `last_sequence`.
+  void skip_sequences(std::uint64_t last_sequence);
+
   // The next one is due at once.
   void abandon_checkpoint();
 

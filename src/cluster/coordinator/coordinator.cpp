@@ -1,6 +1,7 @@
 #include "cluster/coordinator/coordinator.hpp"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
@@ -11,6 +12,7 @@
 #include "cluster/coordinator/epoch_driver.hpp"
 #include "cluster/coordinator/local_workers.hpp"
 #include "cluster/coordinator/result_spool.hpp"
+#include "cluster/coordinator/run_replication.hpp"
 #include "cluster/coordinator/start_policy.hpp"
 #include "cluster/coordinator/status_report.hpp"
 #include "cluster/system/heap.hpp"
@@ -27,6 +29,25 @@ constexpr Milliseconds kTickInterval{20};
 // Estimates of a step's compressed results, which the coordinator holds in memory.
 constexpr std::uint64_t kLeafBytesPerResultByte = 8;
 constexpr std::uint64_t kMaxResultSize = std::uint64_t{512} << 20;
+
+ReplicationOptions make_replication_options(const CoordinatorOptions& options,
+                                            const std::filesystem::path& directory) {
+  ReplicationOptions replication;
+  replication.resumes = options.resumes;
+  replication.expected_voter_count = options.count_remote_workers();
+  replication.worker_timeout = options.worker_timeout;
+  // The directory id covers the name that the user gave to --output.
+  if (options.worker_group != nullptr) {
+    replication.role = directory.filename();
+    replication.directory_id = compute_directory_id(directory.parent_path());
+    return replication;
+  }
+  replication.role = options.is_control ? "control" : "";
+  replication.directory_id =
+      compute_directory_id(options.is_control ? directory.parent_path().parent_path() : directory);
+  replication.copies_results = options.checkpoint_interval != Milliseconds{0};
+  return replication;
+}
 
 class Coordinator {
  public:
@@ -48,8 +69,15 @@ class Coordinator {
           model.scenario,
           options.prepare_output ? options.prepare_output() : options.output_directory,
           options.open_mode, options.worker_group, /*is_served=*/client_service_ != nullptr);
+      if (options.replicates_record && !client_service_ &&
+          !directory_->get_earlier_failure_count()) {
+        replication_.emplace(*directory_, membership_,
+                             make_replication_options(options, directory_->get_path().get_path()),
+                             std::bind_front(&Coordinator::reload_record, this));
+      }
       driver_.emplace(*directory_, membership_, estimate_run_demand(model), options.plan_policy,
-                      options.checkpoint_interval);
+                      options.checkpoint_interval, replication_ ? &*replication_ : nullptr);
+      initial_run_id_ = directory_->get_record().run_id;
       compressed_scenario_ = compress_value(directory_->get_initial_scenario());
     } catch (...) {
       network_.stop_thread();
@@ -89,7 +117,11 @@ class Coordinator {
                                               : report::RunStatus::kInterrupted,
                     format_status("finished"));
     } catch (const std::exception& error) {
+      if (!directory_->has_writer()) {  // The workers wait for the next coordinator.
+        throw;
+      }
       const std::string status_text = format_status(fmt::format("stopped: {}", error.what()));
+      is_fenced_ = dynamic_cast<const FencedError*>(&error) != nullptr;
       dismiss_workers(error.what());
       try {
         write_results(
@@ -168,7 +200,8 @@ class Coordinator {
           spool_results(*step, directory_->get_local_state_directory());
         }
         tasks_.push_value([this, id, channel, epoch, body = std::move(decoded)]() mutable {
-          if (membership_.get_channel(id) == channel) {
+          if (membership_.get_channel(id) == channel &&
+              !(replication_ && replication_->handle_report(id, body))) {
             driver_->handle_report(id, epoch, std::move(body));
           }
         });
@@ -205,18 +238,42 @@ class Coordinator {
       send_final_orders(channel);
       return;
     }
-    // The worker waits longer, because it gains nothing from noticing a lost coordinator early.
-    const Liveness liveness = membership_.get_liveness(worker);
-    channel->set_liveness(compute_coordinator_liveness(liveness));
-    channel->send_message(
-        encode_message<Order>(Welcome{directory_->get_record().run_id,
-                                      {liveness.keepalive_interval, 2 * liveness.timeout},
-                                      compressed_scenario_}));
+    send_welcome(worker);
+    const bool may_be_local = options_.local_worker_count != 0 || options_.worker_group != nullptr;
+    if (replication_ && !(may_be_local && is_local_worker(request.worker))) {
+      replication_->handle_join(request, channel, request.worker.machine_id != machine_id_);
+    }
     start_policy_.handle_join(membership_.get_connected_count());
     max_worker_count_ = std::max(max_worker_count_, membership_.get_connected_count());
     if (has_started()) {
       log_event(fmt::format("{} has joined", worker.format_name()));
       driver_->handle_worker_join(Clock::now());
+    }
+  }
+
+  void send_welcome(const WorkerRecord& worker) {
+    // The worker waits longer, because it gains nothing from noticing a lost coordinator early.
+    const Liveness liveness = membership_.get_liveness(worker);
+    worker.channel->set_liveness(compute_coordinator_liveness(liveness));
+    worker.channel->send_message(
+        encode_message<Order>(Welcome{directory_->get_record().run_id,
+                                      {liveness.keepalive_interval, 2 * liveness.timeout},
+                                      compressed_scenario_}));
+  }
+
+  void reload_record(std::uint64_t last_sequence) {
+    driver_->reload_record(last_sequence);
+    if (initial_run_id_ != directory_->get_record().run_id && !has_started()) {
+      for (const WorkerRecord* worker : membership_.list_connected_workers()) {
+        send_welcome(*worker);
+      }
+    }
+  }
+
+  void handle_request(const ChannelPointer& channel, const FencingNotice& notice) {
+    send_client_reply(channel, ReplyKind::kSuccess, "");
+    if (replication_) {
+      replication_->handle_notice(notice);
     }
   }
 
@@ -254,6 +311,9 @@ class Coordinator {
     }
     channel->close();
     membership_.remove_worker(id, reason);
+    if (replication_) {
+      replication_->handle_loss(id);
+    }
     if (!is_ending_) {
       log_event(
           fmt::format("{} is lost: {}", membership_.get_worker(id).format_name(), description));
@@ -289,6 +349,9 @@ class Coordinator {
                                  directory_->get_scenario().job.step_count));
     }
     local_workers_.restart_killed_workers();
+    if (replication_) {
+      replication_->handle_tick(now);
+    }
     if (!driver_->is_running()) {
       start_epoch_if_ready(now);
       return;
@@ -323,7 +386,8 @@ class Coordinator {
                                                            ? local_workers_.count_expected_workers()
                                                            : options_.expected_worker_count);
     const StartDecision decision = start_policy_.advance_time(kTickInterval, is_complete);
-    if (decision == StartDecision::kWait) {
+    if (decision == StartDecision::kWait ||
+        (replication_ && !take_over_run(is_complete, decision == StartDecision::kStartOrFail))) {
       return;
     }
     lacks_memory_ = !driver_->start_epoch(now);
@@ -349,6 +413,30 @@ class Coordinator {
     throw RunError(client_service_ ? problem : problem + "; continue the run with --resume");
   }
 
+  // Returns whether an epoch may start.
+  bool take_over_run(bool is_complete, bool is_last_attempt) {
+    if (membership_.get_connected_count() == 0) {
+      return true;  // The attempt fails.
+    }
+    if (is_complete || replication_->has_read_quorum(is_last_attempt)) {
+      return replication_->take_over_run();
+    }
+    const std::string problem = fmt::format(
+        "only {} of {} workers are connected, and the others may hold faults that were injected "
+        "into this run",
+        membership_.get_connected_count(), options_.expected_worker_count);
+    if (is_last_attempt) {
+      throw RunError(fmt::format(
+          "--join-timeout of {:g} s has passed; {}; to continue without them, pass --resume "
+          "--expect-workers {}",
+          Seconds(options_.join_timeout).count(), problem, membership_.get_connected_count()));
+    }
+    if (!std::exchange(has_logged_missing_quorum_, true)) {
+      log_event(problem + "; waiting for a majority");
+    }
+    return false;
+  }
+
   [[nodiscard]] bool has_started() const { return !driver_->get_plan().members.empty(); }
 
   [[nodiscard]] std::string format_status(std::string_view state) const {
@@ -367,19 +455,22 @@ class Coordinator {
     is_ending_ = true;
     driver_->stop_epoch();
     driver_->get_injections().refuse_requests("the run ended before the fault took effect");
+    if (replication_) {
+      replication_->end_run(is_fenced_      ? RunEnd::kFenced
+                            : error.empty() ? RunEnd::kFinished
+                                            : RunEnd::kStopped);
+    }
     if (options_.worker_group != nullptr) {
       options_.worker_group->release_workers();
       return;
     }
     local_workers_.stop_workers();
-    if (!error.empty() && options_.expects_successor()) {
+    if (is_fenced_ || (!error.empty() && options_.expects_successor())) {
+      run_tasks_while([this] { return replication_ && replication_->awaits_replies(); },
+                      options_.worker_timeout / 2);
       return;
     }
-    const RemoveRunImages removal{directory_->get_record().run_id};
-    final_orders_ =
-        error.empty()
-            ? std::vector<Order>{removal, options_.is_control ? Order{LeaveRun{}} : Order{EndRun{}}}
-            : std::vector<Order>{EndRun{error}};
+    final_orders_ = list_final_orders(error);
     for (const WorkerRecord* worker : membership_.list_connected_workers()) {
       send_final_orders(worker->channel);
     }
@@ -389,11 +480,28 @@ class Coordinator {
         dismisses_joining_workers_ && !has_started() && !client_service_
             ? options_.count_remote_workers()
             : 0;
-    const Clock::time_point deadline =
-        Clock::now() +
-        (expected_count == 0 ? options_.worker_timeout / 2 : options_.get_rejoin_timeout());
-    while ((membership_.get_connected_count() != 0 || dismissed_count_ < expected_count) &&
-           Clock::now() < deadline) {
+    run_tasks_while(
+        [&] { return membership_.get_connected_count() != 0 || dismissed_count_ < expected_count; },
+        expected_count == 0 ? options_.worker_timeout / 2 : options_.get_rejoin_timeout());
+  }
+
+  [[nodiscard]] std::vector<Order> list_final_orders(const std::string& error) const {
+    if (!error.empty()) {
+      return {EndRun{error}};
+    }
+    std::vector<Order> orders{RemoveRunImages{directory_->get_record().run_id}};
+    if (replication_) {
+      for (const std::uint64_t run_id : replication_->get_merged_run_ids()) {
+        orders.emplace_back(RemoveRunImages{run_id});
+      }
+    }
+    orders.push_back(options_.is_control ? Order{LeaveRun{}} : Order{EndRun{}});
+    return orders;
+  }
+
+  void run_tasks_while(const std::function<bool()>& condition, Milliseconds timeout) {
+    const Clock::time_point deadline = Clock::now() + timeout;
+    while (condition() && Clock::now() < deadline) {
       if (const auto task = tasks_.wait_for_value({}, deadline)) {
         (*task)();
       }
@@ -417,7 +525,9 @@ class Coordinator {
   StartPolicy start_policy_;
   Address address_;
   std::optional<RunDirectory> directory_;
+  std::optional<RunReplication> replication_;
   std::optional<EpochDriver> driver_;
+  std::uint64_t initial_run_id_ = 0;  // A takeover replaces it.
   Bytes compressed_scenario_;
   LocalWorkers local_workers_;
   std::jthread prefault_thread_;
@@ -425,6 +535,8 @@ class Coordinator {
   Clock::time_point next_tick_time_;
   std::size_t max_worker_count_ = 0;
   bool is_interrupted_ = false;
+  bool is_fenced_ = false;
+  bool has_logged_missing_quorum_ = false;
   bool is_ending_ = false;
   std::vector<Order> final_orders_;  // Set once `is_ending_`.
   std::size_t dismissed_count_ = 0;
@@ -473,6 +585,12 @@ bool redirect_loopback_worker(const ChannelPointer& channel, const JoinRequest& 
   channel->set_handlers(make_refusing_handlers());
   channel->send_message(encode_message<Order>(LeaveLoopback{}));
   return true;
+}
+
+bool is_local_worker(const WorkerDescription& worker) {
+  static const std::uint64_t machine_id = get_machine_id();
+  return worker.machine_id == machine_id &&
+         worker.parent_process_id == static_cast<std::uint32_t>(getpid());
 }
 
 CoordinatorResult run_coordinator(const engine::Model& model, const CoordinatorOptions& options) {

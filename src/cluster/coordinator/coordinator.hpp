@@ -22,6 +22,10 @@ inline constexpr Milliseconds kDefaultWorkerTimeout = std::chrono::seconds{6};
 struct CoordinatorOptions {
   AnchoredPath output_directory;
   OpenMode open_mode = OpenMode::kCreate;
+  // The user has passed --resume, so an empty directory continues the run that the workers hold.
+  bool resumes = false;
+  // Workers on other machines may join, and keep the run's record.
+  bool replicates_record = false;
   // Optional: returns the output directory instead. Is called once the address is bound.
   std::function<AnchoredPath()> prepare_output;
   std::optional<Address> listen_address;  // Unset: any loopback port, with a secret drawn here.
@@ -70,6 +74,9 @@ void start_local_workers(const CoordinatorOptions& options, const AnchoredPath& 
 // not reach the worker of `request`.
 bool redirect_loopback_worker(const ChannelPointer& channel, const JoinRequest& request,
                               const Address& listen_address);
+
+// Whether start_local_workers has started `worker`, whose state is then in the output directory.
+bool is_local_worker(const WorkerDescription& worker);
 
 struct CoordinatorResult {
   std::uint64_t failed_write_count;

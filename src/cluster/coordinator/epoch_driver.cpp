@@ -32,14 +32,16 @@ constexpr int kLinkVerdictInKeepalives = 2;
 }  // namespace
 
 EpochDriver::EpochDriver(RunDirectory& directory, Membership& membership, RunDemand demand,
-                         PlanPolicy policy, std::optional<Milliseconds> checkpoint_interval)
+                         PlanPolicy policy, std::optional<Milliseconds> checkpoint_interval,
+                         RecordListener* listener)
     : directory_(directory),
       membership_(membership),
+      listener_(listener),
       planner_(membership, std::move(demand), directory.get_record().run_id, policy),
       checkpoints_(checkpoint_interval,
                    std::max(directory.get_record().checkpoint.sequence,
                             directory.get_record().fallback_checkpoint.sequence)),
-      injections_(directory),
+      injections_(directory, listener),
       replicas_(plan_, membership, planner_, std::bind_front(&EpochDriver::handle_takeover, this),
                 [this](const Replica& replica) { directives_.handle_removal(replica); }) {}
 
@@ -140,6 +142,14 @@ void EpochDriver::handle_takeover(const Replica& previous_owner, bool has_failed
 void EpochDriver::end_epoch() {
   is_running_ = false;
   directory_.count_restart();
+}
+
+void EpochDriver::reload_record(std::uint64_t last_sequence) {
+  is_running_ = false;
+  max_time_ = plan_.min_step_start = {};
+  planner_.set_run_id(directory_.get_record().run_id);
+  checkpoints_.skip_sequences(last_sequence);
+  retention_.drop_incomplete_checkpoint();
 }
 
 void EpochDriver::handle_tick(Clock::time_point now) {
@@ -329,6 +339,9 @@ void EpochDriver::handle_body(const Replica& replica, StepFinished report) {
       log_event("the last step's results have arrived");
     }
     plan_.min_step_start = rank_reports.front().next_step_start;
+    if (listener_ != nullptr) {
+      listener_->handle_step(rank_reports);
+    }
     directory_.commit_step(std::move(rank_reports));
     plan_.committed_step_count = step + 1;
     replicas_.send_to_replicas(StepsCommitted{step + 1});
@@ -380,7 +393,11 @@ void EpochDriver::handle_body(const Replica& replica, CheckpointSaved report) {
 }
 
 void EpochDriver::replace_checkpoint(const Checkpoint& checkpoint) {
-  for (const RemoveImages& removal : retention_.add_checkpoint(checkpoint)) {
+  const std::vector<RemoveImages> removals = retention_.add_checkpoint(checkpoint);
+  if (listener_ != nullptr) {
+    listener_->handle_checkpoint();
+  }
+  for (const RemoveImages& removal : removals) {
     send_to_members(removal);
   }
   if (checkpoint.time > plan_.checkpoint.time) {
@@ -495,7 +512,11 @@ void EpochDriver::add_failed_link(std::uint32_t member, std::uint32_t peer_membe
 }
 
 void EpochDriver::handle_body(const Replica& replica, const ImageRequest& report) {
-  image_relay_.add_request(replicas_.get_worker(replica.member).channel, report.id);
+  image_relay_.add_request(
+      [recipient = replicas_.get_worker(replica.member).channel](RelayedImage reply) {
+        recipient->send_message(encode_message<Order>(std::move(reply)));
+      },
+      report.id);
 }
 
 // The checkpoint stays recorded, because a holder that is lost or unreachable may return.

@@ -23,7 +23,7 @@ namespace spray::cluster {
 class EpochDriver {
  public:
   EpochDriver(RunDirectory& directory, Membership& membership, RunDemand demand, PlanPolicy policy,
-              std::optional<Milliseconds> checkpoint_interval);
+              std::optional<Milliseconds> checkpoint_interval, RecordListener* listener = nullptr);
 
   [[nodiscard]] bool is_running() const { return is_running_; }
   // The current or last plan; it has no members before the first epoch.
@@ -42,6 +42,10 @@ class EpochDriver {
 
   // Ignores every later report.
   void stop_epoch() { is_running_ = false; }
+
+  // Stops the epoch, because the directory has another run id, other faults or another checkpoint.
+  // The next checkpoint gets a sequence above `last_sequence`.
+  void reload_record(std::uint64_t last_sequence);
 
   // Call often while an epoch runs.
   void handle_tick(Clock::time_point now);
@@ -85,11 +89,14 @@ class EpochDriver {
   void handle_body(const Replica& replica, const ImageRequest& report);
   // See handle_report.
   void handle_body(const Replica& /*replica*/, const RelayedImage& /*report*/) {}
+  // For RunReplication.
+  void handle_body(const Replica& /*replica*/, const RecordStored& /*report*/) {}
   // For ClientService.
   void handle_body(const Replica& /*replica*/, const ClientReport& /*report*/) {}
 
   RunDirectory& directory_;
   Membership& membership_;
+  RecordListener* listener_;  // Optional.
   Planner planner_;
   CheckpointSchedule checkpoints_;
   InjectionQueue injections_;

@@ -10,8 +10,8 @@ constexpr int kReplyDeadlineInTimeouts = 10;
 
 }  // namespace
 
-void ImageRelay::add_request(ChannelPointer recipient, const ImageId& image) {
-  ask_next_holder({std::move(recipient), image, {}});
+void ImageRelay::add_request(ImageHandler handle_image, const ImageId& image) {
+  ask_next_holder({std::move(handle_image), image, {}});
 }
 
 void ImageRelay::ask_next_holder(Request request) {
@@ -28,7 +28,7 @@ void ImageRelay::ask_next_holder(Request request) {
       return;
     }
   }
-  request.recipient->send_message(encode_message<Order>(RelayedImage{request.image, {}}));
+  request.handle_image({request.image, {}});
 }
 
 void ImageRelay::extend_deadline(std::uint64_t holder_id) {
@@ -57,7 +57,7 @@ void ImageRelay::handle_image(std::uint64_t holder_id, RelayedImage reply) {
     membership_.forget_image(membership_.get_worker(holder_id).description.storage_id, reply.id);
     ask_next_holder(std::move(request));
   } else {
-    request.recipient->send_message(encode_message<Order>(std::move(reply)));
+    request.handle_image(std::move(reply));
   }
 }
 

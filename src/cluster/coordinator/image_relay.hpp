@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -8,14 +9,17 @@
 
 namespace spray::cluster {
 
-// Passes checkpoint images from a holder to a worker that has no link to it. Every worker that can
-// take part in a run reaches the coordinator, so a connected holder is always of use.
+// Passes checkpoint images from a holder to the coordinator, or to a worker that has no link to it.
+// Every worker that can take part in a run reaches the coordinator, so a connected holder is always
+// of use.
 class ImageRelay {
  public:
+  using ImageHandler = std::function<void(RelayedImage)>;
+
   explicit ImageRelay(Membership& membership) : membership_(membership) {}
 
   // Each request gets one RelayedImage, which is empty if no holder has sent the image.
-  void add_request(ChannelPointer recipient, const ImageId& image);
+  void add_request(ImageHandler handle_image, const ImageId& image);
   void drop_requests() { holders_.clear(); }
 
   void handle_image(std::uint64_t holder_id, RelayedImage reply);
@@ -25,7 +29,7 @@ class ImageRelay {
 
  private:
   struct Request {
-    ChannelPointer recipient;
+    ImageHandler handle_image;
     ImageId image;
     std::vector<std::uint64_t> failed_holder_ids;
   };

@@ -26,6 +26,11 @@ std::optional<InjectFaults> InjectionQueue::poll_directive() {
       if (faults.empty() || faults.front().target == FaultTarget::kHost) {
         throw InputError("only a fault of a link, a switch or a plane can be injected");
       }
+      if (const std::string error = listener_ != nullptr ? listener_->check_injection() : "";
+          !error.empty()) {
+        send_client_reply(entries_.front().client, ReplyKind::kRunError, error);
+        continue;
+      }
       is_in_progress_ = true;
       return InjectFaults{std::move(faults), directory_.get_record().min_fault_start,
                           request_number_};
@@ -39,10 +44,12 @@ std::optional<InjectFaults> InjectionQueue::poll_directive() {
 void InjectionQueue::commit_faults(const FaultsInjected& report) {
   SPRAY_CHECK(is_in_progress_);
   if (report.faults.empty()) {
-    finish_request(ReplyKind::kInputError,
-                   fmt::format("the run has passed {} of simulated time, the limit for a fault's "
-                               "\"at\"; the fault was not injected",
-                               format_duration(kMaxRunTime)));
+    send_client_reply(
+        entries_.front().client, ReplyKind::kInputError,
+        fmt::format("the run has passed {} of simulated time, the limit for a fault's "
+                    "\"at\"; the fault was not injected",
+                    format_duration(kMaxRunTime)));
+    finish_request();
     return;
   }
   try {
@@ -62,11 +69,15 @@ void InjectionQueue::commit_faults(const FaultsInjected& report) {
     log_event(line);
     text += line + '\n';
   }
-  finish_request(ReplyKind::kSuccess, text);
+  if (listener_ != nullptr) {
+    listener_->confirm_faults(entries_.front().client, text);
+  } else {
+    send_client_reply(entries_.front().client, ReplyKind::kSuccess, text);
+  }
+  finish_request();
 }
 
-void InjectionQueue::finish_request(ReplyKind kind, const std::string& text) {
-  send_client_reply(entries_.front().client, kind, text);
+void InjectionQueue::finish_request() {
   entries_.pop_front();
   ++request_number_;
   is_in_progress_ = false;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/coordinator/record_listener.hpp"
 #include "cluster/coordinator/run_directory.hpp"
 
 namespace spray::cluster {
@@ -14,7 +15,8 @@ void send_client_reply(const ChannelPointer& client, ReplyKind kind, const std::
 // because a fault's drawn coordinates depend on the faults before it.
 class InjectionQueue {
  public:
-  explicit InjectionQueue(RunDirectory& directory) : directory_(directory) {}
+  explicit InjectionQueue(RunDirectory& directory, RecordListener* listener = nullptr)
+      : directory_(directory), listener_(listener) {}
 
   void add_request(ChannelPointer client, InjectRequest request);
 
@@ -35,7 +37,7 @@ class InjectionQueue {
   void refuse_requests(const std::string& reason);
 
  private:
-  void finish_request(ReplyKind kind, const std::string& text);
+  void finish_request();
 
   struct Entry {
     ChannelPointer client;
@@ -43,6 +45,7 @@ class InjectionQueue {
   };
 
   RunDirectory& directory_;
+  RecordListener* listener_;  // Optional.
   std::deque<Entry> entries_;
   bool is_in_progress_ = false;
   std::uint64_t request_number_ = 0;

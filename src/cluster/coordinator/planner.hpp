@@ -48,6 +48,8 @@ class Planner {
   Planner(const Membership& membership, RunDemand demand, std::uint64_t run_id, PlanPolicy policy)
       : membership_(membership), demand_(std::move(demand)), run_id_(run_id), policy_(policy) {}
 
+  void set_run_id(std::uint64_t run_id) { run_id_ = run_id; }
+
   // Starts from `checkpoint` if the connected workers hold all its images, else from time 0. Uses
   // quarantined workers only if the others lack the memory, and then avoids the failed links if it
   // can. Returns nothing if all workers together lack it. Leaves injected_faults and

@@ -158,7 +158,8 @@ void RunDirectory::commit_faults(const std::vector<Fault>& faults) {
   store_.save_injected_faults(record_.injected_faults);
 }
 
-void RunDirectory::restart_with_faults(std::vector<Fault> injected_faults) {
+void RunDirectory::restart_with_faults(std::vector<Fault> injected_faults, std::uint64_t run_id) {
+  store_.get_directory()->get_record().run_id = record_.run_id = run_id;
   record_.injected_faults = std::move(injected_faults);
   store_.save_injected_faults(record_.injected_faults);
   record_.min_fault_start = Picoseconds{0};

@@ -44,6 +44,7 @@ class RunDirectory {
   [[nodiscard]] const Scenario& get_scenario() const { return store_.get_scenario(); }
   [[nodiscard]] Scenario get_initial_scenario() const { return store_.get_initial_scenario(); }
   [[nodiscard]] const RunRecord& get_record() const { return record_; }
+  [[nodiscard]] bool has_writer() const { return writer_.has_value(); }
   [[nodiscard]] const report::OutputWriter& get_writer() const { return *writer_; }
   [[nodiscard]] bool is_finished() const {
     return writer_->get_finished_step_count() == get_scenario().job.step_count;
@@ -57,12 +58,14 @@ class RunDirectory {
   // `reports` holds every owner's results of the next step, from one epoch.
   void commit_step(std::vector<StepFinished> reports);
   void count_restart() { ++record_.restart_count; }
+  void set_fencing_epoch(std::uint64_t fencing_epoch) { record_.fencing_epoch = fencing_epoch; }
 
   // These return when the record is on disk.
   void commit_checkpoint(Checkpoint checkpoint, Checkpoint fallback_checkpoint = {});
   void commit_faults(const std::vector<Fault>& faults);
-  // Replaces the injected faults, and drops the rows and the checkpoints. The run keeps its id.
-  void restart_with_faults(std::vector<Fault> injected_faults);
+  // Replaces the injected faults and the id, and drops the rows and the checkpoints. If it throws,
+  // there may be no writer.
+  void restart_with_faults(std::vector<Fault> injected_faults, std::uint64_t run_id);
   void write_summary(report::RunStatus status, std::uint32_t worker_count,
                      const report::ControlResults* control = nullptr);
 

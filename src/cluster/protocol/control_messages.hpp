@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "analysis/metrics/result_chunk.hpp"
+#include "cluster/checkpoint/record_store.hpp"
 #include "cluster/protocol/plan.hpp"
 #include "sim/engine/round.hpp"
 #include "sim/nic/client_messages.hpp"
@@ -20,15 +21,28 @@ namespace spray::cluster {
 // would carry no results or images either, and the run would wait a timeout for each.
 inline constexpr std::size_t kJoinPaddingSize = std::size_t{10} << 10;
 
+struct RecordCopy {
+  ReplicatedRecord record;
+  // 1: this process got it from a coordinator. 0: it is from the disk, which may have been
+  // restored.
+  std::uint8_t is_from_memory = 0;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(record, is_from_memory);
+  }
+};
+
 struct JoinRequest {
   WorkerDescription worker;
   std::vector<ImageId> stored_images;
   std::uint8_t can_leave_loopback = 0;  // It listens there only because it joins through it.
   Bytes padding{};                      // See kJoinPaddingSize.
+  std::vector<RecordCopy> records{};
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(worker, stored_images, can_leave_loopback, padding);
+    archive(worker, stored_images, can_leave_loopback, padding, records);
   }
 };
 
@@ -51,11 +65,24 @@ struct InjectRequest {
   }
 };
 
-using CoordinatorRequest = std::variant<JoinRequest, StatusRequest, InjectRequest>;
+// From a worker to the addresses of its --join at which it does not work: it serves the
+// coordinator with `fencing_epoch`.
+struct FencingNotice {
+  RecordKey key;
+  std::uint64_t fencing_epoch = 0;
+  std::vector<std::uint64_t> directory_ids;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(key, fencing_epoch, directory_ids);
+  }
+};
+
+using CoordinatorRequest = std::variant<JoinRequest, StatusRequest, InjectRequest, FencingNotice>;
 
 enum class ReplyKind : std::uint8_t { kSuccess, kInputError, kRunError };
 
-// Answers a StatusRequest or an InjectRequest.
+// Answers every request but a JoinRequest.
 struct ClientReply {
   ReplyKind kind = ReplyKind::kSuccess;
   std::string text;
@@ -205,9 +232,30 @@ struct LeaveRun {
   void visit_state(Archive& /*archive*/) {}
 };
 
-// From a sweep, at any time: the results of that run are on disk.
+// At any time: the results of that run are on disk. Its records are removed too.
 struct RemoveRunImages {
   std::uint64_t run_id = 0;
+};
+
+// The worker answers with a RecordStored.
+struct StoreRecord {
+  ReplicatedRecord record;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(record);
+  }
+};
+
+// The results of finished steps, which the worker stores like an image if it has the disk space.
+struct StoreResults {
+  ImageId id;
+  Bytes contents;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(id, contents);
+  }
 };
 
 enum class ClockMode : std::uint64_t {
@@ -240,10 +288,10 @@ struct ClientOrder {
   }
 };
 
-using Order =
-    std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages, EndRun,
-                 ClientOrder, AwaitRun, LeaveRun, RemoveRunImages, RemoveReplica, AvoidHolder,
-                 TruncateLog, SendImage, RelayedImage, DirectiveVerdict, LeaveLoopback>;
+using Order = std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages,
+                           EndRun, ClientOrder, AwaitRun, LeaveRun, RemoveRunImages, RemoveReplica,
+                           AvoidHolder, TruncateLog, SendImage, RelayedImage, DirectiveVerdict,
+                           LeaveLoopback, StoreRecord, StoreResults>;
 
 // ---- From a worker to the coordinator: Plan::get_report_tag, then a ReportBody.
 
@@ -438,9 +486,24 @@ struct ClientReport {
   }
 };
 
-using ReportBody = std::variant<WorkerProgress, StepFinished, CheckpointSaved, FaultsInjected,
-                                LinkFailed, RestoreFailed, RunStuck, SimulationFailed, ClientReport,
-                                IssuedDirective, PeerSilence, ReplayFinished, ReplayFailed,
-                                HistoryDiverged, ImageRequest, RelayedImage, LinkClosed>;
+// Needs no role, and so has no report tag.
+struct RecordStored {
+  RecordKey key;
+  RecordVersion version;
+  std::uint8_t is_durable = 0;
+  // Those of other coordinators with the same key that the JoinRequest did not list.
+  std::vector<ReplicatedRecord> other_records;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(key, version, is_durable, other_records);
+  }
+};
+
+using ReportBody =
+    std::variant<WorkerProgress, StepFinished, CheckpointSaved, FaultsInjected, LinkFailed,
+                 RestoreFailed, RunStuck, SimulationFailed, ClientReport, IssuedDirective,
+                 PeerSilence, ReplayFinished, ReplayFailed, HistoryDiverged, ImageRequest,
+                 RelayedImage, LinkClosed, RecordStored>;
 
 }  // namespace spray::cluster

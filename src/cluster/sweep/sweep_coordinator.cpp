@@ -10,6 +10,7 @@
 #include "cluster/coordinator/start_policy.hpp"
 #include "cluster/sweep/disk_budget.hpp"
 #include "cluster/sweep/status.hpp"
+#include "cluster/sweep/sweep_fence.hpp"
 #include "cluster/sweep/thread_budget.hpp"
 #include "cluster/sweep/worker_gateway.hpp"
 #include "net/channel/log.hpp"
@@ -56,7 +57,11 @@ class SweepCoordinator {
                  options.cluster.worker_timeout, tasks_,
                  {std::bind_front(&SweepCoordinator::handle_join, this),
                   std::bind_front(&SweepCoordinator::handle_loss, this),
-                  [this] { return format_status(describe_state()); }}),
+                  [this] { return format_status(describe_state()); },
+                  [this](const cluster::FencingNotice& notice) {
+                    check_fence([&] { fence_.handle_notice(notice); });
+                  }}),
+        fence_(sweep, options.cluster.output_directory.get_path(), options.cluster.resumes),
         directory_(sweep, options.cluster.output_directory, options.cluster.open_mode,
                    /*uses_workers=*/true),
         disk_budget_(sweep, shapes),
@@ -176,6 +181,16 @@ class SweepCoordinator {
         image_runs.insert(entry->second);
       }
     }
+    // After the loss of the directory, only a run's record says whose images the worker holds.
+    for (const cluster::RecordCopy& copy : request.records) {
+      if (const auto entry = run_indices_.find(copy.record.key.run_id);
+          entry != run_indices_.end()) {
+        image_runs.insert(entry->second);
+      } else if (const auto run = std::ranges::find(sweep_.runs, copy.record.role, &SweepRun::name);
+                 options_.cluster.resumes && run != sweep_.runs.end() && !run->result) {
+        image_runs.insert(run - sweep_.runs.begin());
+      }
+    }
     std::erase_if(image_runs, [&](RunIndex index) {
       const SweepRun& run = sweep_.runs[index];
       if (run.result) {
@@ -189,6 +204,35 @@ class SweepCoordinator {
       start_policy_.handle_join(pool_.get_worker_count());
     }
     needs_assignment_ = true;
+    check_fence([&] { fence_.add_worker(request); });
+    send_fence(request.worker);
+  }
+
+  void check_fence(const std::function<void()>& check) {
+    try {
+      check();
+    } catch (const cluster::FencedError& error) {
+      is_fenced_ = true;
+      stop_reason_ = error.what();
+      stop_sweep(error.what());
+    }
+  }
+
+  // Once the sweep has finished, the worker removes the record instead.
+  void send_fence(const cluster::WorkerDescription& worker) {
+    const cluster::ReplicatedRecord* const record = fence_.find_record();
+    if (record == nullptr || is_fenced_ || cluster::is_local_worker(worker)) {
+      return;
+    }
+    gateway_.send_order(worker.id,
+                        has_finished_ ? cluster::Order{cluster::RemoveRunImages{record->key.run_id}}
+                                      : cluster::Order{cluster::StoreRecord{*record}});
+  }
+
+  void send_fence_to_all_workers() {
+    for (const PoolWorker* worker : pool_.list_workers()) {
+      send_fence(worker->description);
+    }
   }
 
   void handle_loss(WorkerId id, cluster::CloseReason reason) {
@@ -221,6 +265,9 @@ class SweepCoordinator {
     const StartDecision decision = start_policy_.advance_time(kTickInterval, is_complete);
     if (decision == StartDecision::kWait) {
       return;
+    }
+    if (worker_count != 0 && fence_.choose_epoch()) {
+      send_fence_to_all_workers();
     }
     const auto has_pending_run = [this] { return !runs_.empty() || !thread_budget_.admits_run(0); };
     assign_workers();
@@ -458,9 +505,11 @@ class SweepCoordinator {
       }
       store::remove_local_images(directory_.get_path(), run_ids);
     }
-    if (!is_complete && options_.cluster.expects_successor()) {
+    if (!is_complete && (is_fenced_ || options_.cluster.expects_successor())) {
       return;
     }
+    has_finished_ = is_complete;
+    send_fence_to_all_workers();
     gateway_.dismiss_workers(is_complete ? "" : stop_reason_.value_or("a run of the sweep failed"));
     // If a resumed sweep has no run left, its workers still wait for the coordinator that died.
     const std::size_t expected_count =
@@ -513,6 +562,7 @@ class SweepCoordinator {
   std::string secret_;
   cluster::TaskQueue tasks_;
   WorkerGateway gateway_;  // What can refuse the sweep goes before what changes its directory.
+  SweepFence fence_;
   SweepDirectory directory_;
   std::map<WorkerId, std::uint32_t> memory_failure_counts_;  // Since a run last finished.
   DiskBudget disk_budget_;
@@ -535,6 +585,8 @@ class SweepCoordinator {
   std::size_t max_output_backlog_ = kMinOutputBacklog;
   std::size_t join_count_ = 0;
   int tick_start_count_ = 0;
+  bool is_fenced_ = false;
+  bool has_finished_ = false;
   bool needs_assignment_ = false;
   bool has_unwritten_results_ = false;
   bool lacks_disk_space_ = false;

@@ -47,6 +47,9 @@ void WorkerGateway::accept_channel(const ChannelPointer& connection,
       tasks_.push_value([this, connection] {
         send_client_reply(connection, cluster::ReplyKind::kSuccess, handlers_.format_status());
       });
+    } else if (const auto* notice = std::get_if<cluster::FencingNotice>(&request)) {
+      send_client_reply(connection, cluster::ReplyKind::kSuccess, "");
+      tasks_.push_value(std::bind_front(handlers_.handle_notice, *notice));
     } else {
       send_client_reply(connection, cluster::ReplyKind::kInputError, cluster::kSweepInjectionError);
     }
@@ -88,11 +91,10 @@ void WorkerGateway::add_worker(ConnectedWorker worker) {
   }
   const ConnectedWorker& added_worker = workers_[id] = std::move(worker);
   added_worker.connection->set_liveness(cluster::compute_coordinator_liveness(liveness_));
+  send_order(id, cluster::AwaitRun{{liveness_.keepalive_interval, 2 * liveness_.timeout}});
   handlers_.handle_join(added_worker.request);
   if (dismissal_) {
     send_order(id, *dismissal_);
-  } else {
-    send_order(id, cluster::AwaitRun{{liveness_.keepalive_interval, 2 * liveness_.timeout}});
   }
 }
 

@@ -19,6 +19,7 @@ struct GatewayHandlers {
   std::function<void(const cluster::JoinRequest&)> handle_join;
   std::function<void(WorkerId, cluster::CloseReason)> handle_loss;
   std::function<std::string()> format_status;
+  std::function<void(const cluster::FencingNotice&)> handle_notice;
 };
 
 // A sweep's listening socket and the connection of each worker. A connection serves at most one

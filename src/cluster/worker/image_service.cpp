@@ -22,6 +22,9 @@ constexpr int kFetchRetryInTimeouts = 2;
 // A silent holder delays the checkpoint, and with it lengthens the next replay.
 constexpr int kEarlyTimeoutDivisor = 3;
 
+// Bytes of results that wait for a slow disk. Further ones are dropped.
+constexpr std::uint64_t kMaxQueuedResultSize = std::uint64_t{256} << 20;
+
 void ignore_messages(const ChannelPointer& channel) {
   channel->set_handlers({[](const Bytes&) {}, {}});
 }
@@ -57,6 +60,23 @@ void ImageService::serve_request(const ChannelPointer& coordinator, const SendIm
     // The holder may have no role, so its reply has no report tag.
     coordinator->send_message(encode_message<ReportBody>(
         RelayedImage{request.id, store_.read_image(request.id)}, std::uint64_t{0}));
+  });
+}
+
+// Results can be recomputed, and images and records need the disk more: a run's results take at
+// most half of the space that would be free without them.
+void ImageService::store_results(StoreResults order) {
+  if (queued_result_size_ > kMaxQueuedResultSize) {
+    return;
+  }
+  queued_result_size_ += order.contents.size();
+  disk_tasks_.push_value([this, order = std::move(order)] {
+    queued_result_size_ -= order.contents.size();
+    std::uint64_t& stored_size = result_sizes_[order.id.run_id];
+    if (stored_size + 2 * order.contents.size() <= store_.measure_free_size() &&
+        store_.write_image(order.id, order.contents)) {
+      stored_size += order.contents.size();
+    }
   });
 }
 

@@ -33,8 +33,10 @@ class ImageService {
   void serve_request(const ChannelPointer& channel, StoreImage request);
   void serve_request(const ChannelPointer& channel, const FetchImage& request);
   void serve_request(const ChannelPointer& coordinator, const SendImage& request);
+  void store_results(StoreResults order);
   void remove_images(std::uint64_t run_id, std::uint64_t first_sequence,
                      std::uint64_t end_sequence);
+  void post_disk_task(std::function<void()> task) { disk_tasks_.push_value(std::move(task)); }
 
   // Puts the image on two disks if it can, this worker's first. Returns the holders.
   std::vector<std::uint32_t> replicate_image(const Plan& plan, std::uint32_t member,
@@ -77,6 +79,8 @@ class ImageService {
 
   Network& network_;
   CheckpointStore store_;
+  std::map<std::uint64_t, std::uint64_t> result_sizes_;  // By run id; for the disk thread.
+  std::atomic<std::uint64_t> queued_result_size_ = 0;
   std::atomic<int> fetch_count_ = 0;
   std::atomic<bool> is_disk_overdue_ = false;  // Until it has finished the write in question.
   std::mutex mutex_;

@@ -9,6 +9,8 @@
 
 #include "base/machine.hpp"
 #include "cluster/system/machine.hpp"
+#include "cluster/worker/fencing_notifier.hpp"
+#include "cluster/worker/record_holder.hpp"
 #include "cluster/worker/worker_epoch.hpp"
 #include "net/channel/log.hpp"
 
@@ -44,12 +46,15 @@ class Worker {
   explicit Worker(const WorkerOptions& options)
       : options_(options),
         network_(make_credentials(options.secret)),
-        images_(network_, choose_state_directory(options)) {
+        images_(network_, choose_state_directory(options)),
+        records_(choose_state_directory(options), images_),
+        notifier_(std::in_place, network_, options.coordinator_addresses) {
     description_.id = generate_id();
     description_.machine_id = get_machine_id();
     description_.storage_id = images_.get_store().get_storage_id();
     description_.zone_id = compute_checksum(serialize_values(options.zone));
     description_.process_id = static_cast<std::uint32_t>(getpid());
+    description_.parent_process_id = static_cast<std::uint32_t>(getppid());
     description_.thread_count = options.thread_count;
     description_.memory_size = get_available_memory_size();
     if (!joins_through_loopback(options)) {
@@ -63,6 +68,7 @@ class Worker {
   Worker& operator=(const Worker&) = delete;
   ~Worker() {
     epoch_.reset();
+    notifier_.reset();
     network_.stop_thread();
   }
 
@@ -124,8 +130,9 @@ class Worker {
       join_coordinator();
     } else if (epoch_) {
       epoch_->report_progress();
-      timer_deadline_ = Clock::now() + (epoch_->runs_first_rank() ? kLeaderReportInterval
-                                                                  : keepalive_interval_ * 9 / 10);
+      timer_deadline_ =
+          Clock::now() + (epoch_->runs_first_rank() ? kLeaderReportInterval
+                                                    : liveness_.keepalive_interval * 9 / 10);
     }
   }
 
@@ -150,7 +157,7 @@ class Worker {
                                        kJoinLiveness, {queue_order, queue_close});
     coordinator_->send_message(encode_message<CoordinatorRequest>(
         JoinRequest{description_, images_.get_store().list_images(), can_leave_loopback_,
-                    Bytes(kJoinPaddingSize)}));
+                    Bytes(kJoinPaddingSize), records_.offer_records()}));
   }
 
   void handle_close(CloseReason reason, const std::string& description) {
@@ -198,6 +205,7 @@ class Worker {
       attempt_count_ = refusal_count_ = 0;
     }
     ++session_;
+    notifier_->clear_notices();
     scenario_.reset();
     epoch_.reset();
     if (options_.thread_count > 1) {
@@ -219,10 +227,25 @@ class Worker {
   void handle_order(const AwaitRun& order) {
     serves_sweep_ = true;
     is_accepted_ = true;
-    coordinator_->set_liveness(order.liveness);
+    set_liveness(order.liveness);
   }
 
-  void handle_order(RemoveRunImages order) { images_.remove_images(order.run_id, 0, UINT64_MAX); }
+  void set_liveness(const Liveness& liveness) {
+    liveness_ = liveness;
+    coordinator_->set_liveness(liveness);
+  }
+
+  void handle_order(RemoveRunImages order) {
+    images_.remove_images(order.run_id, 0, UINT64_MAX);
+    records_.remove_run_records(order.run_id);
+  }
+
+  void handle_order(StoreRecord order) {
+    notifier_->add_notice(address_index_, order.record, liveness_.timeout / 2);
+    records_.store_record(coordinator_, std::move(order.record));
+  }
+
+  void handle_order(StoreResults order) { images_.store_results(std::move(order)); }
 
   void handle_order(const Welcome& order) {
     is_accepted_ = true;
@@ -230,8 +253,7 @@ class Worker {
     auto scenario = std::make_shared<Scenario>();
     deserialize_values(decompress_bytes(order.compressed_scenario), *scenario);
     scenario_ = std::move(scenario);
-    keepalive_interval_ = order.liveness.keepalive_interval;
-    coordinator_->set_liveness(order.liveness);
+    set_liveness(order.liveness);
   }
 
   void handle_order(const StartEpoch& order) {
@@ -283,7 +305,8 @@ class Worker {
       throw RunError(fmt::format("the coordinator stopped the run: {}", order.error));
     }
     epoch_.reset();
-    images_.remove_images(run_id_, 0, UINT64_MAX);
+    handle_order(RemoveRunImages{run_id_});
+    records_.log_unfinished_runs();
     is_finished_ = true;
   }
 
@@ -310,6 +333,8 @@ class Worker {
   TaskQueue tasks_;
   Network network_;
   ImageService images_;
+  RecordHolder records_;
+  std::optional<FencingNotifier> notifier_;  // Unset only before the network stops.
   StealMeter steal_meter_;
   WorkerDescription description_;
   std::uint8_t can_leave_loopback_ = 0;
@@ -327,7 +352,7 @@ class Worker {
 
   std::shared_ptr<const Scenario> scenario_;  // Set while this worker is a member of a run.
   std::uint64_t run_id_ = 0;
-  Milliseconds keepalive_interval_{0};
+  Liveness liveness_;  // Of the connection to the coordinator.
   std::unique_ptr<WorkerEpoch> epoch_;
   bool is_finished_ = false;
   bool serves_sweep_ = false;

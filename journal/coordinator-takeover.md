@@ -1,0 +1,79 @@
+# Surviving the loss of the coordinator's machine
+
+## Problem
+
+The injected faults existed only in the coordinator's output directory, and they cannot be recomputed. With 8 workers, removing that directory after a confirmed
+`spray inject` made `--resume` exit with "it holds no run", while the workers waited with a complete checkpoint that nothing named any more.
+
+Three smaller failures also needed a person: a run without workers ended after 30 s although they wait 600 s for it, SIGTERM ended the workers just when
+a supervisor was about to restart the coordinator, and a run did not restart its killed local workers as a sweep does.
+
+## Where the record lives
+
+| Option | Verdict |
+| --- | --- |
+| Shared storage and a lease | Rejected: the product needs no shared file system so far, and a run on one already survives |
+| Raft among some workers, or a hot standby | Rejected. The coordinator's memory is recomputable, and the one thing that is not changes a few times in a run |
+| A copy of the output directory's record as bytes, highest version wins | Designed, then dropped. Two coordinators can each confirm a fault, and "highest wins" loses one of them |
+| A separate small record on every worker, whose faults form a grow-only set | Chosen. Any two copies merge by union, so no order is needed for the faults. The order only picks the checkpoint, which is used if its record has exactly the merged faults |
+
+A union may also bring back a fault whose `spray inject` failed. That command's message says so.
+
+## Quorums
+
+A write goes to all workers and needs half; a read needs a majority. Three choices were not obvious.
+
+**Who gets the tie.** If the reader took it, a run of two workers could take no fault after losing one. If the writer takes it, the loss of a zone that also holds the
+coordinator leaves the successor with exactly half. The writer has it, and the reader proceeds with half after `--join-timeout`, when the other half has given up too.
+Shrinking the voter count after each loss (dynamic voting) was rejected: a coordinator that wakes from a pause sees the closed connections of workers that moved to its
+successor, and cannot tell them from dead ones.
+
+**Old and empty disks.** Majorities do not intersect in a worker that forgot: of three, the fault is on A and B, A returns with an old disk, and the reader hears A and C.
+A process's memory cannot be old, so a worker that has the record in memory gets a vote. Giving restarted workers none would stall every takeover after a power cut with one dead machine,
+so they get 2/3, rounded down: one alone counts for nothing, and a third of many may be stale.
+
+**The late holder.** When `--expect-workers` have joined the run starts whatever they hold, because replacements with empty disks look like a first start. The union is the second defence:
+a record with an unknown fault restarts the run from time 0 whenever it arrives.
+
+## Which run an empty directory continues
+
+State directories are shared, and a supervisor always passes `--resume`. Matching by scenario checksum alone would give a baseline run the faults of a neighbor with the same scenario.
+Matching also by the `--join` address was dropped for the same reason: consecutive batch jobs use one address. The rule is the same scenario, and either the same directory name or a worker that is waiting for that run.
+
+A record outlives its run if its worker is away at the end, or if the run was replaced with `--overwrite`. A run that finishes in either situation leaves a tombstone, only if faults are involved;
+otherwise the state directories end up empty.
+
+## Rows
+
+A checkpoint is useless without the rows before it, so "recompute the rows" would have meant "restart from time 0" for every run past its first step.
+Copying the CSV files and the writer's state would tie the workers to the output format. The coordinator instead sends the compressed results that it received, in segments of up to 8 MiB,
+to two workers, and a successor passes them through the same commit as live results. Segments are not copied again after a holder's loss; a missing one costs the time from 0.
+On a run of four steps with 72 MB of rows in the first two, on two workers, the copies raised the coordinator's CPU time from 0.58 to 0.64 s to 0.64 to 0.69 s, and its peak memory from 50 to between 65 and 71 MiB
+(three alternating runs each). The results were a quarter of the rows' size, and restoring those two steps took 0.26 s.
+A sweep copies none: it spools results to keep its memory small, and a run of it is short.
+
+## Fencing
+
+The epoch is above every one seen, and at least the wall clock in microseconds. With a plain counter, a resume on other workers would choose 1, and a returning old worker with 3 would stop it.
+
+Refusing stale writes does not stop a paused coordinator: its workers have left, so nothing ever reaches it. The workers therefore send notices to the other addresses of `--join`.
+A restarted predecessor yields only to notices that last four timeouts, longer than a worker takes to notice a dead successor.
+
+Each version is its own file, and a worker lists the directory after it writes. A lock would let one paused worker block all that share the directory.
+
+## Zones
+
+The second copy went half the ranks away, which is a guess about failure domains: ranks follow the order of the joins. With `--zone` the first two targets are in another zone, starting at the
+member's index within its own, so that they spread evenly. Scanning from the old target for the first member of another zone would have sent a whole rack's copies to one machine.
+
+## Not done: replay without a spare
+
+With no spare, a loss rolls every owner back. To let the survivors replay instead, the unit of replay must be a leaf and not a rank:
+
+1. Owners always log their outbound batches, by destination leaf. A rank's own batches are not logged today, and need not be: the lost leaves are replayed together.
+2. The coordinator deals the lost leaves to the survivors. Each restores its share into a second partition, and the shares run the missed rounds as a small exchange of their own, fed from the logs.
+   The survivors are stalled anyway, so the replay has all their cores: about 1/(N - 1) of one owner's computing since the checkpoint, plus a barrier for each round.
+3. At the stalled round each survivor merges the partitions, and a new plan starts from memory instead of from images.
+
+Step 3 needs `Partition` to adopt leaves between rounds, and step 1 needs the exchange to keep batches by leaf. Running the lost rank whole on one survivor needs neither, but that owner then takes
+twice as long in every round until the next checkpoint, which should cost about as much as the rollback (not measured).
