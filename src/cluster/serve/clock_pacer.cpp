@@ -239,7 +239,8 @@ void ClockPacer::update_idle_time(TimePoint now, std::vector<Message>& messages)
   }
   const cluster::Clock::duration max_interval = std::max<cluster::Clock::duration>(
       kMaxQueryInterval, static_cast<int>(clients_.size()) * kQueryIntervalPerClient);
-  const bool is_idle = !has_woken_client_ && role_counts_[kOverdue] == 0 && start_up_tick_count_ == 0;
+  const bool is_idle =
+      !has_woken_client_ && role_counts_[kOverdue] == 0 && start_up_tick_count_ == 0;
   if (is_idle || has_open_write_ || is_clock_awaited()) {
     const Picoseconds credit = std::min(*query_start_ - *idle_start_, 2 * max_interval);
     // Credit accumulates only as far as a whole window needs it.

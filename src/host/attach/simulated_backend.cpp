@@ -87,9 +87,10 @@ class SimulatedBackend final : public backend::Backend {
     Lock lock(mutex_);
     is_closing_ = true;
     try {
+      const CallScope call(*monitor_);
       writes_.fail_writes();
       send_request(lock, {.kind = CommandKind::kClose});
-    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the gateway sees a crash.
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the gateway sees a crash.
     }
     stop_network(lock);
   }
