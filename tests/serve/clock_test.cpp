@@ -135,6 +135,29 @@ TEST(ClockTest, CountsNoComputationWhileClientTimesWritesOfAnother) {
   }
 }
 
+// The other client makes no call, so only a query of the gateway finds it running.
+TEST(ClockTest, CountsNoComputationOfClientThatSocketWakes) {
+  const ServeProcess cluster;
+  ControlStreams control;
+  const ChildProcess computing_process([&] {
+    const Endpoint endpoint(cluster.make_options("1"));
+    control.child.send_value(std::uint8_t{0});
+    control.child.receive_value<std::uint8_t>();
+    compute_for(200ms);
+    control.child.send_value(std::uint8_t{0});
+    control.child.receive_value<std::uint8_t>();
+  });
+  control.parent.receive_value<std::uint8_t>();
+  Host host(0, cluster.make_options("0"));
+  wait_for_idle_time(host);
+
+  const std::chrono::nanoseconds start_time = host.endpoint.get_time();
+  control.parent.send_value(std::uint8_t{0});
+  control.parent.receive_value<std::uint8_t>();
+  // One query, which credits 20 ms at most, can miss the computation on a loaded machine.
+  EXPECT_LT(host.endpoint.get_time() - start_time, 50ms);
+}
+
 // A library such as MPI polls several times before it returns to the program.
 TEST(ClockTest, CountsNoComputationAfterEmptyPolls) {
   const ServeProcess cluster(kBusyScenario);

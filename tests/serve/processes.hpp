@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "net/socket/tcp_stream.hpp"
 #include "support/api_host.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -35,6 +36,15 @@ class ChildProcess {
 
  private:
   pid_t id_;
+};
+
+// The two ends of a connection between the test and a process that it forks.
+struct ControlStreams {
+  ControlStreams() { parent.set_receive_timeout(kTestTimeout); }
+
+  TcpListener listener{"127.0.0.1", "0"};
+  TcpStream parent = TcpStream::connect_to("127.0.0.1", std::to_string(listener.get_port()), {});
+  TcpStream child = listener.accept_stream();
 };
 
 // `spray serve` on loopback, with 16 NICs on 4 leaves and one thread for each worker. It ends

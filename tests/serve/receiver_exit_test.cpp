@@ -64,15 +64,6 @@ TEST(ReceiverExitTest, ReceivedWritesSucceed) {
   }
 }
 
-// The two ends of a connection between the test and a process that it forks.
-struct ControlStreams {
-  ControlStreams() { parent.set_receive_timeout(kTestTimeout); }
-
-  TcpListener listener{"127.0.0.1", "0"};
-  TcpStream parent = TcpStream::connect_to("127.0.0.1", std::to_string(listener.get_port()), {});
-  TcpStream child = listener.accept_stream();
-};
-
 // The receiver's uplinks drop every packet from `fault_duration` until twice that time. Returns the
 // status of a write that it polls meanwhile, or nothing if it has left only after the fault.
 std::optional<spray_write_status> try_write_with_lost_ack(std::chrono::milliseconds fault_duration,
