@@ -69,6 +69,12 @@ class Endpoint {
     sender_.record_keepalive(peer, now);
     update_deadline();
   }
+  // For a driver that knows that `peer` has ended: its outstanding writes fail with kTimeout.
+  // Requires an earlier post to `peer`.
+  void abort_connection(NicId peer) {
+    sender_.abort_connection(nic_, peer);
+    update_deadline();
+  }
   // How long the packets to `peer` have made no progress. 0 if none is unacknowledged.
   [[nodiscard]] Picoseconds get_stall_time(NicId peer, Picoseconds now) const {
     return sender_.get_stall_time(peer, now);

@@ -199,6 +199,10 @@ void Sender::record_keepalive(NicId peer, Picoseconds now) {
   }
 }
 
+void Sender::abort_connection(NicContext& nic, NicId peer) {
+  fail_connection(nic, *connection_indices_.find(connections_, peer), WriteStatus::kTimeout);
+}
+
 Picoseconds Sender::get_stall_time(NicId peer, Picoseconds now) const {
   const std::uint32_t* index = connection_indices_.find(connections_, peer);
   return index != nullptr && connections_[*index].writes.has_unacknowledged_packets()

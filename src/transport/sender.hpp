@@ -33,6 +33,7 @@ class Sender {
         *connection_indices_.find(connections_, peer));
   }
   void record_keepalive(NicId peer, Picoseconds now);
+  void abort_connection(NicContext& nic, NicId peer);
   [[nodiscard]] Picoseconds get_stall_time(NicId peer, Picoseconds now) const;
   void set_shared_plane(const PacketHeader& header, std::uint32_t plane) {
     const std::uint32_t stripe_id =

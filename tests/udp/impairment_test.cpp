@@ -531,6 +531,23 @@ TEST(CloseTest, SlowCloseBeforeLateQuery) {
   EXPECT_EQ(status, SPRAY_WRITE_OK);
 }
 
+// The outage outlasts the start of the port checks, and one plane's port refuses them.
+TEST(SilentPeerTest, RefusalOnOnePlaneFailsNoWrite) {
+  test::Host sender(0, make_options(4000));
+  test::Host receiver(0, make_options(300));  // Its close gets no confirmation.
+  Relay relay(receiver.endpoint.get_address());
+  relay.set_filter(drop_datagram);
+  const test::Host other_host(0, make_options(4000));
+  EndpointAddress address = *decode_address(relay.get_address());
+  address.ports[0] = decode_address(other_host.endpoint.get_address())->ports[0];
+  sender.endpoint.post_write(make_write(sender.endpoint.connect_peer(encode_address(address)),
+                                        receiver.region.get_key(), 0, {}));
+  std::this_thread::sleep_for(1500ms);
+  relay.set_filter([](Datagram&) {});
+
+  EXPECT_EQ(sender.wait_for_statuses(1).at(0), SPRAY_WRITE_OK);
+}
+
 TEST_F(ShortTimeoutTest, NeverSucceedsWithoutAcknowledgement) {
   backward_relay_.set_filter(drop_datagram);
   EXPECT_EQ(complete_empty_write(), SPRAY_WRITE_TIMEOUT);

@@ -131,8 +131,8 @@ class ProcessFailureTest : public testing::Test {
 
   // Kills the receiver among outstanding writes, calls `restart`, and checks every status.
   template <typename Restart>
-  void check_kill(Restart restart) {
-    test::Host sender(0, make_options(1000));
+  void check_kill(Restart restart, std::uint32_t timeout_ms = 1000) {
+    test::Host sender(0, make_options(timeout_ms));
     peer_ = sender.endpoint.connect_peer(address_);
     post_writes(sender, 0, kWriteCount - 1);
     std::vector statuses = sender.wait_for_statuses(4);
@@ -167,6 +167,16 @@ TEST_F(ProcessFailureTest, RestartOnSamePortWithSameKeyTakesNoStalePacket) {
 
   EXPECT_TRUE(test::is_zero(restarted_receiver_.get_memory()));
   EXPECT_GT(restarted_receiver_.get_stray_count(), 0);
+}
+
+// The timeout exceeds kTestTimeout.
+TEST_F(ProcessFailureTest, SlowKillDoesNotCostTheTimeout) {
+  check_kill([] {}, 900'000);
+}
+
+TEST_F(ProcessFailureTest, SlowRestartDoesNotCostTheTimeout) {
+  check_kill([&] { restarted_receiver_.open_endpoint(decode_address(address_)->ports[0]); },
+             900'000);
 }
 
 TEST_F(ProcessFailureTest, PauseOfReceiverIsNotReadAsLoss) {

@@ -75,6 +75,7 @@ Driver::Driver(const backend::Options& options)
       flow_control_(sockets_, peers_, endpoint_, profile_.config),
       route_search_(sockets_, peers_, endpoint_, profile_.config.timeout),
       port_checker_(sockets_, peers_),
+      silence_monitor_(peers_, endpoint_, port_checker_, options.timeout),
       close_handshake_(sockets_, peers_, endpoint_, port_checker_, options.timeout),
       wall_time_(std::chrono::steady_clock::now()),
       clock_(wall_time_, kDefaultNetwork.max_scheduling_delay) {}
@@ -409,6 +410,7 @@ bool Driver::send_batch() {
       sender_.send_batch(now);
     }
   }
+  silence_monitor_.abort_connections();
   drain_observations();
   // The application can take these only after the batch, which points to their sources, has left.
   collect_completions();
@@ -460,6 +462,7 @@ void Driver::add_stripe(transport::Stripe& stripe) {
   }
   if (header.kind == transport::PacketKind::kQuery ||
       header.kind == transport::PacketKind::kProbe) {
+    silence_monitor_.check_connection(header.destination, now, wall_time_);
     route_search_.check_connection(header.destination, limiter, now, wall_time_);
   }
   if (header.kind == transport::PacketKind::kQuery && !std::has_single_bit(header.plane_mask)) {

@@ -14,6 +14,7 @@
 #include "host/udp/plane_sockets.hpp"
 #include "host/udp/protocol_clock.hpp"
 #include "host/udp/route_search.hpp"
+#include "host/udp/silence_monitor.hpp"
 #include "transport/endpoint.hpp"
 #include "transport/plane_evidence.hpp"
 #include "transport/wire_format.hpp"
@@ -108,6 +109,7 @@ class Driver {
   FlowControl flow_control_;
   RouteSearch route_search_;
   PortChecker port_checker_;
+  SilenceMonitor silence_monitor_;
   CloseHandshake close_handshake_;
   WallTime wall_time_;
   ProtocolClock clock_;
