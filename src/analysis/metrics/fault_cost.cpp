@@ -66,7 +66,7 @@ void divide_delay(const FaultList& faults,
   Picoseconds weight_sum{0};
   for (const Fault* fault : faults) {
     weights.push_back(faults.size() == 1 ? total_delay : compute_delay({fault}));
-    weight_sum = add_saturating(weight_sum, weights.back());
+    weight_sum += std::min(weights.back(), kNever - weight_sum);
   }
   for (std::size_t index = 0; index < faults.size(); ++index) {
     const Picoseconds own_delay =
