@@ -40,8 +40,7 @@ run_worker() {
 }
 export -f run_with_restarts run_worker
 
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpus-per-task="$SLURM_CPUS_ON_NODE" \
-  bash -c run_worker &
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none bash -c run_worker &
 run_with_restarts spray "$@" --resume --listen "0.0.0.0:$port" --expect-workers "$SLURM_JOB_NUM_NODES"
 status=$?
 # The end of the job would kill the workers before they have removed their files.
