@@ -157,7 +157,7 @@ class SlowQuorumTest(TakeoverTestCase):
         coordinator, workers = self.start_run_with_fault()
         for worker in workers[1:]:
             worker.kill_process()
-        coordinator.wait_for_log("1 owners")
+        wait_until(lambda: coordinator.log.count("is lost") >= 2)
 
         self.assertIn("not injected: 1 of 3 workers are connected", self.try_injection(0))
 
@@ -218,7 +218,7 @@ class SlowFencingTest(TakeoverTestCase):
         self.sweep_options = ("--seeds=1-3",)
         workers = self.start_joined_workers(2)
         coordinator = self.start_machine(0, 2, *self.sweep_options, command="sweep")
-        coordinator.wait_for_log("run-0: checkpoint 2 at")
+        wait_until(lambda: all(f"run-{run}: checkpoint 2" in coordinator.log for run in (0, 1)))
         self.destroy_machine(0, coordinator)
 
         coordinator = self.start_machine(1, 2, *self.sweep_options, command="sweep")

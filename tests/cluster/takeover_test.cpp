@@ -63,6 +63,7 @@ TEST_F(RecordSurveyTest, ATombstoneOutdatesItsRunAndEarlierOnes) {
   tombstone.is_finished = 1;
   add_worker({{tombstone, 0}});
   EXPECT_TRUE(survey.select_records().empty());
+  EXPECT_FALSE(survey.has_abandoned_faults({3, kDirectoryId}));
   add_worker({{make_record(3, 30), 0}});
   EXPECT_EQ(survey.select_records().at(0).key.run_id, 3);
 }

@@ -109,12 +109,21 @@ Quorum RecordSurvey::count_votes(std::uint32_t expected_worker_count) const {
 }
 
 bool RecordSurvey::has_abandoned_faults(const RecordKey& own_key) const {
-  return std::ranges::any_of(records_, [&](const auto& entry) {
-    const ReplicatedRecord& newest = entry.second.rbegin()->second;
-    return entry.first != own_key && newest.is_finished == 0 && !newest.injected_faults.empty() &&
-           newest.scenario_checksum == query_.scenario_checksum &&
-           std::ranges::count(newest.directory_ids, query_.directory_id) != 0;
-  });
+  RecordVersion abandoned_version;
+  RecordVersion finished_version;
+  for (const auto& [key, versions] : records_) {
+    const ReplicatedRecord& newest = versions.rbegin()->second;
+    if (key == own_key || newest.scenario_checksum != query_.scenario_checksum ||
+        std::ranges::count(newest.directory_ids, query_.directory_id) == 0) {
+      continue;
+    }
+    if (newest.is_finished != 0) {
+      finished_version = std::max(finished_version, newest.version);
+    } else if (!newest.injected_faults.empty()) {
+      abandoned_version = std::max(abandoned_version, newest.version);
+    }
+  }
+  return abandoned_version > finished_version;
 }
 
 ReplicatedRecord RecordSurvey::make_successor_record(std::uint64_t stored_epoch) const {

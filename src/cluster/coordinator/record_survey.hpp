@@ -55,7 +55,7 @@ class RecordSurvey {
   [[nodiscard]] Quorum count_votes(std::uint32_t expected_worker_count) const;
 
   // Whether an unfinished run other than `own_key`, with this scenario and directory name, has left
-  // injected faults on a worker.
+  // injected faults on a worker, and no tombstone outdates it.
   [[nodiscard]] bool has_abandoned_faults(const RecordKey& own_key) const;
 
   // The first record of this coordinator: that of the run with a higher fencing epoch than
