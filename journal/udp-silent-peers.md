@@ -1,0 +1,53 @@
+# Silent UDP peers, and the close
+
+## The problem
+
+A process that had ended cost the whole timeout, which the provider [raises to 900 s](failure-policy.md). And a closing endpoint guessed from a sender's queries whether it lacked the last ACK,
+which [failed](bugs/udp-close-during-outage.md) when those were lost or [late](bugs/udp-close-before-late-query.md).
+
+## A peer that has ended
+
+| Option | Verdict |
+| --- | --- |
+| `IP_RECVERR` on the planes' sockets | An error about one peer fails the next send to any other, fills the receive buffer and keeps `poll` awake. The data path would pay for it |
+| A connected socket for each silent peer | A descriptor each, for thousands |
+| One socket for each local address that sends only checks | Chosen. Nothing changes until a peer is silent |
+
+An ICMP error quotes the check, with both identities, so another host cannot forge it without reading the traffic. A new endpoint on the same port returns the check itself.
+
+Linux sends a host one ICMP error a second after a burst of six, and the transport's own probes would take them all. So the check has no timer: it leaves just before each of those.
+
+| Evidence | Verdict |
+| --- | --- |
+| One refusal | Fails a paused peer if a firewall rejects one plane |
+| The first refusals, at once | Fails every peer during a reload of a firewall, which TCP survives |
+| A refusal on every plane, after a fifth of the timeout and at most 5 s | Chosen. The provider then fails no peer sooner than it did with its timeout of 5 s |
+
+Seconds from `SIGKILL` to the failed write, between two namespaces with 8 planes; one run each:
+
+| Addresses | Timeout of 5 s | Timeout of 900 s |
+| --- | ---: | ---: |
+| Four of IPv4 | 2.0 | 6.6 |
+| One of IPv4 | 6.3, the whole timeout | 12.1 |
+| One of IPv6 | | 6.3 |
+
+One IPv4 address gains nothing at 5 s, since its eight refusals take 8 s. One refusal for each address would, at the price of the first row above.
+
+A firewall that rejects all planes for longer than that delay cannot be told from closed ports.
+
+## Close
+
+The journal had rejected a confirmation, because a satisfied sender that has exited is as silent as one in an outage. Two things separate them now: a sender that closes says so, and one that exits has a closed port.
+What remains silent is a stopped sender or an outage of both directions. The close gives that 10 s, since a finished job must not hang in a lasting outage, and no protocol can both leave and be sure.
+
+The final ACK and the request for a confirmation share a datagram. As two, the second could arrive alone.
+
+The handshake replaces three timers and the reconstruction of the sender's state. A healthy close takes a round trip in place of 60 to 250 ms: `ring_all_reduce 16 100003 3` runs in 0.04 s.
+The cost: a close waits up to the timeout, at most 10 s, for a recent sender that is stopped or cut off. It used to leave after 0.5 s.
+
+## Two suspected mismatches with Linux
+
+- **A step of the real-time clock** makes queued requests look stale. The kernel stamps datagrams with the same clock, so only those in the sockets at that instant are affected, and only while senders are paused.
+  They get a keepalive and are repeated, as after any loss. That is from reading the code: a test would have to set the machine's clock. Nothing was changed.
+- **A socket overflow reads as loss**, without `SO_RXQ_OVFL`. It does, and as a loss by congestion, to which a smaller window is the right response; a count for each socket could not say whose packets were dropped.
+  Incasts of 1, 64 and 512 senders on three cores, with buffers of 4 MiB, had no overflow and no retransmission. Nothing was changed.
