@@ -16,8 +16,8 @@ constexpr auto kFlushedStatus = static_cast<std::uint32_t>(transport::WriteStatu
 constexpr std::uint32_t kFirstPartBit = kClientPacketBit >> 1;
 constexpr std::uint32_t kLaterPartBit = kClientPacketBit >> 2;
 
-// A post on a crashed host fails after this time, so a client that retries it lets the clock reach
-// the restart.
+// A post on a crashed host fails at the restart or after this time, so a client that retries it
+// lets the clock advance.
 constexpr std::chrono::milliseconds kCrashedPostDelay{1};
 
 std::uint32_t get_part_bit(const ClientCommand& command) {
@@ -302,6 +302,7 @@ void ClientEndpoint::handle_host_crash() {
 }
 
 void ClientEndpoint::handle_host_restart(Picoseconds now) {
+  fail_crashed_posts();
   endpoint_.reset();
   start_boot(now);
   for (const auto& [key, registration] : registrations_) {
