@@ -40,7 +40,7 @@ confirmed the bytes: with that check disabled, five of the six client-failure te
 write to the dead one could flush a write to the live one. Found by reading. A client now has writes
 to only one of them at its NIC, and fails writes to the older one itself.
 
-**The clock.** Plain wall-speed idle time would make `spray perf` report the speed of loopback TCP. The
+**The clock** (since [replaced](served-clock.md)). Plain wall-speed idle time would make `spray perf` report the speed of loopback TCP. The
 clock therefore stands still during uploads and for a grace period after client activity. The first
 guess, 20 ms, let a 10 ms step into the measurement on a loaded machine: 64 MiB writes read 5,981
 MiB/s, and 1 MiB writes an average of 26,286 beside a peak of 94,118. With 100 ms, and registration
