@@ -81,6 +81,11 @@ void remove_local_images(const AnchoredPath& directory, std::span<const std::uin
   if (is_private) {
     remove_entry(path);
   }
+  for (const std::string& name : find_cluster_files(directory)) {
+    if (name.ends_with(".tmp")) {
+      remove_entry(directory / name);
+    }
+  }
 }
 
 void remove_cluster_files(Directory& directory, bool is_recorded) {

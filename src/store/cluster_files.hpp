@@ -17,7 +17,7 @@ std::vector<std::string> find_cluster_files(const AnchoredPath& directory);
 // Throws std::system_error if `directory`, or a hidden one of spray's in it, is read-only.
 void check_write_access(const AnchoredPath& directory);
 
-// Removes the checkpoint images and the spooled results in .cluster. Other runs may share a state
+// Removes the images, spooled results and temporary files in .cluster. Other runs may share a state
 // directory behind a symbolic link, so there it removes only the images of `run_ids`.
 void remove_local_images(const AnchoredPath& directory,
                          std::span<const std::uint64_t> run_ids = {});
