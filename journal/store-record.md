@@ -67,7 +67,7 @@ The commit and its parent, alternately, on two threads of a loaded machine; medi
 
 The rows were hashed as they were written before too. A run saves its record four times, so it makes 18 fsyncs instead of 14, and takes about 3 ms longer.
 
-The code has about 2,350 lines with its two callers, and 180 more for the CSV files, against an estimate of 1,500. The estimate left out that the sweep, symbolic links, full disks and the coordinator's
+The code has about 2,360 lines with its two callers, and 180 more for the CSV files, against an estimate of 1,500. The estimate left out that the sweep, symbolic links, full disks and the coordinator's
 files each need their order of operations whatever identifies a file.
 
 ## Wrong guesses

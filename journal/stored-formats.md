@@ -1,5 +1,7 @@
 # Stored formats and durability
 
+[One record of checksums](store-record.md) has since replaced the binary record and the rules of ownership below.
+
 ## Problem
 
 Three faults, found by reading the code against fsync(2) and rename(2):

@@ -229,7 +229,7 @@ class ReleasedResultsTest(StoredResultsTest):
 class ReleasedLastRowTest(FixtureTestCase):
     """0.1.0 and 0.2.0 stored no file sizes, so not every truncation contradicts their summary."""
 
-    def test_resume_changes_nothing_and_does_not_vouch_for_the_rows(self) -> None:
+    def test_resume_changes_nothing_and_reports_unverified_rows(self) -> None:
         arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
         for self.fixture_directory in (RELEASE_DIRECTORY, SECOND_RELEASE_DIRECTORY):
             for name in ("watched-list", "watched-all", "failed-writes", "failed-last-step"):
