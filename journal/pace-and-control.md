@@ -1,5 +1,7 @@
 # Judging failover and incast
 
+The online design of this entry has been [replaced](verdict-records.md).
+
 ## Problem
 
 The verdict on P3 used the recovery time alone. It said `broken` for `uneven-failover`, whose healthy fabric has the same dips, `held` for

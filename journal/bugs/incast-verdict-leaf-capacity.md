@@ -12,7 +12,7 @@
 ## The fix
 
 A later test (`operator-p4-ignores-senders-port`) found the same at the ports of senders that also take part in an all-to-all.
-Leaves now keep the successful writes that can compete, and the output [judges a late incast again](../../docs/verdicts.md#shared-links) beside the bytes that were really delivered.
+Leaves now keep the successful writes that can compete, and the output judges a late incast again beside the bytes that were really delivered.
 A paused or cut-off neighbor has none, so the four scripts `verdicts-p4-held-by-*` pass.
 
 320 random jobs with 1 to 28 incasts on 1 to 32 spines, old against new: the 235 that held have the same evidence. The other 85 were `broken`.

@@ -1,4 +1,6 @@
-# Open: a post reaches the drain time one window late
+# A post reaches the drain time one window late
+
+Fixed by [the replay of exact placements](../verdict-records.md). The rest is the earlier attempt.
 
 - **Found by** [a comparison with the outside judge](../pairwise-drift-verdict.md).
 - **Symptom.** Seed 16 of the pairwise all-to-all is `broken` at 0.79, where `pace_judge.py` gives 0.98.

@@ -8,14 +8,12 @@
 #include <tuple>
 
 #include "analysis/verdicts/failure_period.hpp"
-#include "analysis/verdicts/recovery_tracker.hpp"
 #include "report/derived_metrics.hpp"
-#include "report/write_overlap.hpp"
 
 namespace spray::report {
 namespace {
 
-constexpr double kMinPaceScore = metrics::RecoveryTracker::kRequiredShare;
+constexpr double kMinPaceScore = metrics::kRequiredShare;
 
 // The two tests of one failure.
 struct FailureTests {
@@ -24,34 +22,38 @@ struct FailureTests {
   metrics::PaceScore pace;
   const ControlResults::FaultResult* control;  // Null if none was run.
   bool is_recovery_tested;                     // A window after kMaxRecoveryTime was judged.
-  bool has_other_fault;
-  bool has_write_overlap = false;  // It can explain each test that failed.
+  bool has_other_fault = false;                // Set only if a test fails.
 
   [[nodiscard]] bool fails_recovery() const {
     return recovery.duration > metrics::kMaxRecoveryTime;
   }
   [[nodiscard]] bool fails_pace() const { return pace.score < kMinPaceScore; }
 
-  // Requires a control.
-  [[nodiscard]] bool is_worse_than_control() const {
+  [[nodiscard]] bool fails_any() const { return fails_recovery() || fails_pace(); }
+
+  // These two require a control.
+  [[nodiscard]] bool has_worse_recovery() const {
+    return recovery.certain_duration > metrics::kMaxRecoveryTime &&
+           control->isolated_recovery_time <= metrics::kMaxRecoveryTime;
+  }
+  [[nodiscard]] bool has_worse_pace() const {
     const double control_score = control->pace_score.value_or(1.0);
-    return (fails_recovery() && control->isolated_recovery_time <= metrics::kMaxRecoveryTime) ||
-           (fails_pace() &&
-            (control_score >= kMinPaceScore || pace.score < kMinPaceScore * control_score));
+    return fails_pace() &&
+           (control_score >= kMinPaceScore || pace.score < kMinPaceScore * control_score);
   }
 
   [[nodiscard]] Verdict get_verdict() const {
     if (!is_recovery_tested && !pace.is_judged()) {
       return Verdict::kNotTested;
     }
-    if (!fails_recovery() && !fails_pace()) {
+    if (!fails_any()) {
       return Verdict::kHeld;
     }
     if (control == nullptr) {
       return Verdict::kInconclusive;
     }
-    if (is_worse_than_control()) {
-      return has_other_fault || has_write_overlap ? Verdict::kInconclusive : Verdict::kBroken;
+    if (has_worse_recovery() || (has_worse_pace() && pace.has_equal_share == 0)) {
+      return has_other_fault ? Verdict::kInconclusive : Verdict::kBroken;
     }
     return pace.is_judged() && !fails_pace() ? Verdict::kHeld : Verdict::kInconclusive;
   }
@@ -60,8 +62,8 @@ struct FailureTests {
   [[nodiscard]] auto get_severity_key() const {
     constexpr std::array kOrder{Verdict::kNotTested, Verdict::kHeld, Verdict::kInconclusive,
                                 Verdict::kBroken};
-    return std::tuple(std::ranges::find(kOrder, get_verdict()) - kOrder.begin(), -pace.score,
-                      recovery.duration);
+    return std::tuple(std::ranges::find(kOrder, get_verdict()) - kOrder.begin(), fails_any(),
+                      -pace.score, recovery.duration);
   }
 };
 
@@ -88,21 +90,6 @@ bool has_other_fault(const RunSummary& summary, const Fault& failure) {
   });
 }
 
-bool is_dip_in_overlap(const RunSummary& summary, const FailureTests& tests) {
-  const Fault& failure = summary.scenario.faults[tests.fault_index];
-  const auto is_in_overlap = [&](std::uint64_t nic, Picoseconds start_time, Picoseconds end_time) {
-    return has_new_overlap(summary, find_step(summary, start_time), failure,
-                           {static_cast<NicId>(nic), start_time, end_time});
-  };
-  const Picoseconds recovery_time = failure.start + tests.recovery.duration;
-  return (tests.fails_recovery() || tests.fails_pace()) &&
-         (!tests.fails_recovery() ||
-          is_in_overlap(tests.recovery.nic, recovery_time,
-                        recovery_time + metrics::RecoveryTracker::kWindow)) &&
-         (!tests.fails_pace() ||
-          is_in_overlap(tests.pace.nic, tests.pace.start_time, tests.pace.end_time));
-}
-
 // The failures that met traffic.
 std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
   const std::vector<Fault>& faults = summary.scenario.faults;
@@ -112,20 +99,22 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
   std::vector<FailureTests> failures;
   for (std::uint32_t index = 0; index < faults.size(); ++index) {
     const metrics::FaultTotals& totals = summary.results.totals.faults.get_value(index);
-    const metrics::PaceScore& pace =
-        summary.results.totals.pace_scores.get_value(faults[index].start.count());
-    if (metrics::is_judged_failure(faults[index], summary.scenario.fabric) &&
-        (totals.lost_packets != 0 || totals.recovery.duration != metrics::kUnset ||
-         (pace.is_judged() &&
-          metrics::covers_traffic(faults[index], summary.topology, summary.plan, 0)))) {
-      const bool is_down = faults[index].kind == FaultKind::kDown;
-      failures.push_back({index, is_down ? totals.isolated_recovery : metrics::Recovery{}, pace,
-                          has_control ? &summary.control->faults[index] : nullptr,
-                          is_down && totals.max_testable_recovery > metrics::kMaxRecoveryTime,
-                          has_other_fault(summary, faults[index])});
-      failures.back().has_write_overlap =
-          has_control && is_dip_in_overlap(summary, failures.back());
+    if (!metrics::is_judged_failure(faults[index], summary.scenario.fabric) ||
+        (totals.lost_packets == 0 && totals.recovery.duration == metrics::kUnset &&
+         !(totals.pace.is_judged() &&
+           metrics::covers_traffic(faults[index], summary.topology, summary.plan, 0)))) {
+      continue;
     }
+    // A flap's later outages can prolong its recovery time, so only a short one shows anything.
+    const bool has_recovery = faults[index].kind == FaultKind::kDown ||
+                              (!metrics::has_complete_records(summary.plan) &&
+                               totals.recovery.duration <= metrics::kMaxRecoveryTime);
+    const metrics::Recovery recovery = has_recovery ? totals.recovery : metrics::Recovery{};
+    FailureTests tests{index, recovery, totals.pace,
+                       has_control ? &summary.control->faults[index] : nullptr,
+                       recovery.certain_end > metrics::kMaxRecoveryTime};
+    tests.has_other_fault = tests.fails_any() && has_other_fault(summary, faults[index]);
+    failures.push_back(tests);
   }
   return failures;
 }
@@ -152,7 +141,7 @@ std::string describe_tests(const FailureTests& tests) {
 }
 
 std::string describe_control(const FailureTests& tests) {
-  if (!tests.fails_recovery() && !tests.fails_pace()) {
+  if (!tests.fails_any()) {
     return "";
   }
   if (tests.control == nullptr) {
@@ -178,10 +167,18 @@ std::string describe_other_fault(const FailureTests& tests) {
       tests.fault_index);
 }
 
-std::string_view describe_write_overlap(const FailureTests& tests) {
-  return tests.has_write_overlap && tests.get_verdict() != Verdict::kHeld
-             ? " The failure makes a sender's writes overlap, which may cause the dip."
+std::string_view describe_equal_share(const FailureTests& tests) {
+  return tests.pace.has_equal_share != 0
+             ? " Writes that were posted after the failure share its senders, and it got 85% of an "
+               "equal share."
              : "";
+}
+
+std::string_view describe_missing_pace(const RunSummary& summary) {
+  return metrics::has_complete_records(summary.plan)
+             ? ""
+             : " The step is too large for the pace test, so only receivers that were saturated "
+               "before a failure are judged.";
 }
 
 std::string describe_untested_failures(std::span<const FailureTests> failures) {
@@ -189,6 +186,17 @@ std::string describe_untested_failures(std::span<const FailureTests> failures) {
   return count == 0 ? ""
                     : fmt::format(" {} of the {} failures had no window to judge after 200 us.",
                                   format_count(count), format_count(failures.size()));
+}
+
+std::string describe_long_flap(const RunSummary& summary) {
+  for (const auto& [index, totals] : summary.results.totals.faults) {
+    if (summary.scenario.get_judged_faults()[index].kind == FaultKind::kFlap &&
+        totals.recovery.duration > metrics::kMaxRecoveryTime) {
+      return fmt::format(" The recovery time of fault {} spans its later outages, and is no test.",
+                         index);
+    }
+  }
+  return "";
 }
 
 // For a run with failed writes.
@@ -217,14 +225,11 @@ void judge_failed_writes(const RunSummary& summary, std::uint64_t failed_count,
 }  // namespace
 
 metrics::PaceScore get_pace_score(const RunSummary& summary, std::uint32_t fault_index) {
-  const Fault& fault = summary.scenario.get_judged_faults()[fault_index];
   const metrics::Totals& totals = summary.results.totals;
   const bool has_failed_write = std::ranges::any_of(totals.blocks, [](const auto& block) {
     return block.second.get_ok_count() != block.second.get_write_count();
   });
-  return has_failed_write || !metrics::is_judged_failure(fault, summary.scenario.fabric)
-             ? metrics::PaceScore{}
-             : totals.pace_scores.get_value(fault.start.count());
+  return has_failed_write ? metrics::PaceScore{} : totals.faults.get_value(fault_index).pace;
 }
 
 PromiseResult judge_failover(const RunSummary& summary) {
@@ -252,20 +257,24 @@ PromiseResult judge_failover(const RunSummary& summary) {
   const FailureTests& worst =
       *std::ranges::max_element(failures, {}, &FailureTests::get_severity_key);
   result.verdict = worst.get_verdict();
+  const std::string flap_text = describe_long_flap(summary);
+  result.has_miss = worst.fails_any() || !flap_text.empty();
   if (result.verdict == Verdict::kNotTested) {
     result.evidence =
         "No write failed, but no failure had a window to judge after 200 us: the traffic or the "
         "failure ended, or another fault started.";
+    result.evidence += describe_missing_pace(summary);
     return result;
   }
   result.evidence = fmt::format(
-      "No write failed.{}{}{}{}{}{}",
+      "No write failed.{}{}{}{}{}{}{}{}",
       summary.scenario.faults.size() == 1
           ? ""
           : fmt::format(" Each failure is judged until the next fault; the worst is fault {}.",
                         worst.fault_index),
-      describe_tests(worst), describe_control(worst), describe_other_fault(worst),
-      describe_write_overlap(worst), describe_untested_failures(failures));
+      describe_tests(worst), describe_equal_share(worst), describe_control(worst),
+      describe_other_fault(worst), describe_untested_failures(failures), flap_text,
+      describe_missing_pace(summary));
   return result;
 }
 

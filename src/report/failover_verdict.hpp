@@ -4,11 +4,11 @@
 
 namespace spray::report {
 
-// The pace score of Scenario::get_judged_faults()[`fault_index`]. It is not judged if promise 3
-// does not cover the fault, or if a write failed, whose bytes stay in every backlog.
+// The pace score of Scenario::get_judged_faults()[`fault_index`]. It is not judged if a write
+// failed.
 metrics::PaceScore get_pace_score(const RunSummary& summary, std::uint32_t fault_index);
 
-// The verdict on promise 3, as docs/outputs.md defines it.
+// The verdict on promise 3, as docs/verdicts.md defines it.
 PromiseResult judge_failover(const RunSummary& summary);
 
 }  // namespace spray::report

@@ -10,7 +10,7 @@
 
 #include "analysis/metrics/row_sample.hpp"
 #include "analysis/metrics/write_rows.hpp"
-#include "analysis/verdicts/incast_contention.hpp"
+#include "analysis/verdicts/step_verdicts.hpp"
 #include "base/machine.hpp"
 #include "report/html_report.hpp"
 #include "report/result_table.hpp"
@@ -97,7 +97,7 @@ struct OutputWriter::Implementation {
               [](const auto& left, const auto& right) { return left.leaf < right.leaf; });
     metrics::CriticalPath critical_path =
         metrics::trace_critical_path(*scenario, topology, plan, chunk);
-    metrics::judge_contended_incasts(*scenario, topology, chunk);
+    metrics::judge_step(*scenario, topology, plan, chunk);
     for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
       metrics::LeafRows rows = std::move(chunk.rows.at(leaf));
       SPRAY_CHECK(rows.leaf == leaf);

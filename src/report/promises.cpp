@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 
 #include "report/derived_metrics.hpp"
 #include "report/failover_verdict.hpp"
@@ -24,73 +23,54 @@ PromiseResult judge_self_check(const RunSummary& summary, PromiseResult result) 
   return result;
 }
 
-// The verdict on one incast block.
-struct IncastResult {
-  double severity;  // Above 1 if the promise is or may be broken.
-  Verdict verdict;
-  std::string evidence;
-};
+std::string describe_obstacle(const metrics::IncastStep& incast) {
+  switch (incast.obstacle) {
+    case metrics::IncastStep::Obstacle::kFault:
+      return fmt::format(
+          " The limits are those of a healthy fabric, but fault {} covers a path of the incast.",
+          incast.fault_index);
+    case metrics::IncastStep::Obstacle::kOverlap:
+      return " The receiver's ports are not the bottleneck: with `overlap`, each write waits for "
+             "the previous one.";
+    case metrics::IncastStep::Obstacle::kOtherTraffic:
+      return fmt::format(
+          " The incast is not alone at its bottleneck: other traffic can need {} on {}.",
+          format_time(incast.bottleneck.duration), describe_resource(incast.bottleneck));
+    default:
+      return "";
+  }
+}
 
-std::string describe_incast(const TrafficBlock& block, const metrics::DurationRatio& tail,
-                            const metrics::DurationRatio& stall) {
+std::string describe_incast(const TrafficBlock& block, const metrics::IncastStep& incast) {
+  if (incast.failed_count != 0) {
+    return fmt::format("{} writes to NIC {} failed.", format_count(incast.failed_count),
+                       block.receiver);
+  }
   return fmt::format(
       "{}-to-1: p99 is {}, {:.2f}x the fair-share time. The worst stall of a connection took {} "
       "(from NIC {}), against a limit of {}.",
-      block.sender_count, format_time(tail.duration), tail.get_ratio(), format_time(stall.duration),
-      stall.index, format_time(stall.reference));
-}
-
-IncastResult judge_incast_block(const TrafficBlock& block, const metrics::IncastTotals& incast) {
-  if (incast.failure_count != 0) {
-    return {HUGE_VAL, Verdict::kBroken,
-            fmt::format("Writes to NIC {} failed, although they had a path without a fault.",
-                        block.receiver)};
-  }
-  const metrics::DurationRatio& tail = incast.worst_tail;
-  const metrics::DurationRatio& stall = incast.worst_stall;
-  const double severity =
-      std::max(tail.get_ratio() / metrics::IncastTotals::kMaxTailRatio, stall.get_ratio());
-  if (incast.inconclusive_tail.duration != metrics::kUnset && severity <= 1.0) {
-    return {std::nextafter(1.0, 2.0), Verdict::kInconclusive,
-            fmt::format("{} Other traffic on the senders' ports or the leaves' links may cause "
-                        "that. To judge the incast to NIC {} by itself, run it alone.",
-                        describe_incast(block, incast.inconclusive_tail, incast.inconclusive_stall),
-                        block.receiver)};
-  }
-  if (incast.excused_failure_count != 0 && severity <= 1.0) {
-    // This hides a block that held, but not one that broke the promise.
-    return {
-        1.0, Verdict::kNotTested,
-        fmt::format("Writes to NIC {} failed under faults on all their paths.", block.receiver)};
-  }
-  if (tail.duration == metrics::kUnset) {
-    return {0.0, Verdict::kNotTested,
-            fmt::format("No sender to NIC {} posted a write.", block.receiver)};
-  }
-  std::string evidence = describe_incast(block, tail, stall);
-  if (incast.excused_failure_count != 0) {
-    evidence += fmt::format(" Connections whose writes failed under faults on all their paths: {}.",
-                            format_count(incast.excused_failure_count));
-  }
-  return {severity, severity <= 1.0 ? Verdict::kHeld : Verdict::kBroken, std::move(evidence)};
+      block.sender_count, format_time(incast.tail.duration), incast.tail.get_ratio(),
+      format_time(incast.stall.duration), incast.stall.index, format_time(incast.stall.reference));
 }
 
 PromiseResult judge_incast(const RunSummary& summary) {
-  IncastResult worst{-1.0, Verdict::kNotTested, "The run has no incast."};
-  for (const auto& [index, writes] : summary.results.totals.blocks) {
-    const TrafficBlock& block = summary.scenario.traffic[index];
-    if (block.pattern == TrafficPattern::kIncast) {
-      IncastResult result =
-          judge_incast_block(block, summary.results.totals.incasts.get_value(index));
-      if (result.severity > worst.severity) {
-        worst = std::move(result);
-      }
+  PromiseResult result{"P4",
+                       "Under incast every flow makes progress, and p99 completion is within 3x "
+                       "the ideal fair-share time.",
+                       Verdict::kNotTested, "The run has no incast that posted a write."};
+  metrics::IncastStep worst;
+  for (const auto& [index, incast] : summary.results.totals.incasts) {
+    if (incast.worst_step.is_worse_than(worst)) {
+      worst = incast.worst_step;
+      result.has_miss = worst.get_severity() > 1.0;
+      result.verdict = worst.is_broken() ? Verdict::kBroken
+                       : result.has_miss ? Verdict::kNotTested
+                                         : Verdict::kHeld;
+      result.evidence =
+          describe_incast(summary.scenario.traffic[index], worst) + describe_obstacle(worst);
     }
   }
-  return {"P4",
-          "Under incast every flow makes progress, and p99 completion is within 3x the ideal "
-          "fair-share time.",
-          worst.verdict, std::move(worst.evidence)};
+  return result;
 }
 
 }  // namespace

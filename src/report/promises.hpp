@@ -19,6 +19,7 @@ struct PromiseResult {
   std::string_view statement;
   Verdict verdict;
   std::string evidence;
+  bool has_miss = false;  // A figure exceeds its limit, whatever the verdict.
 };
 
 // What this run shows about each of the transport's promises.

@@ -46,11 +46,11 @@ std::string format_faults(const std::vector<Fault>& faults, const RunResults& re
     const std::string step_count =
         cost.delayed_step_count == 0 ? "-" : format_count(cost.delayed_step_count);
     const bool has_failed = cost.failed_step_count != 0;
-    text += fmt::format(
-        kRow, index, has_failed ? format_count(cost.failed_step_count) + " failed" : step_count,
-        format_time(has_failed ? kNever : cost.ideal_cost), format_time(cost.repair_cost),
-        format_count(fault.lost_packets), format_time(fault.isolated_recovery.duration),
-        describe_fault(faults[index]));
+    text += fmt::format(kRow, index,
+                        has_failed ? format_count(cost.failed_step_count) + " failed" : step_count,
+                        format_time(has_failed ? kNever : cost.ideal_cost),
+                        format_time(cost.repair_cost), format_count(fault.lost_packets),
+                        format_time(fault.recovery.duration), describe_fault(faults[index]));
   }
   if (faults.size() > kMaxRowCount) {
     text += fmt::format("       (the {} of {} faults that cost most)\n", kMaxRowCount,
@@ -116,9 +116,11 @@ std::string format_step_distribution(const RunResults& results) {
 std::string format_verdicts(const RunSummary& summary) {
   std::string text;
   for (const PromiseResult& promise : judge_promises(summary)) {
-    if ((promise.name == "P3" || promise.name == "P4") && promise.verdict != Verdict::kNotTested) {
+    const bool needs_evidence = promise.has_miss || promise.verdict == Verdict::kBroken;
+    if ((promise.name == "P3" || promise.name == "P4") &&
+        (needs_evidence || promise.verdict == Verdict::kHeld)) {
       text += fmt::format("{:8} {}{}\n", promise.name, get_verdict_name(promise.verdict),
-                          promise.verdict == Verdict::kHeld ? "" : ". " + promise.evidence);
+                          needs_evidence ? ". " + promise.evidence : "");
     }
   }
   return text;

@@ -185,7 +185,7 @@ Json make_fault_json(const RunSummary& summary, std::uint32_t fault_index) {
           {"last_loss_ns", make_time_json(totals.last_loss_time)},
           {"recovery_ns", make_time_json(totals.recovery.duration)},
           {"worst_nic", is_judged ? Json(totals.recovery.nic) : Json()},
-          {"isolated_recovery_ns", make_time_json(totals.isolated_recovery.duration)},
+          {"isolated_recovery_ns", make_time_json(totals.recovery.duration)},
           {"pace", make_pace(get_pace_score(summary, fault_index))},
           {"reuse_ns", make_time_json(compute_reuse_time(totals))},
           {"departure_ns", make_percentiles(compute_departure_times(totals))}};

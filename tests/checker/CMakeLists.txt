@@ -33,8 +33,8 @@ add_test(NAME checker.failover_judge
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_failover_judge.py
                  --program $<TARGET_FILE:spray>)
 
-add_test(NAME checker.KnownIssuePaceTest
-         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/pace_miss_test.py
+add_test(NAME checker.SlowPaceTest
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/pace_test.py
                  $<TARGET_FILE:spray>)
 
 add_test(NAME checker.test_bed COMMAND Python3::Interpreter -B -m unittest test_bed_test

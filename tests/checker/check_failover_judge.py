@@ -12,8 +12,8 @@ from pace_judge import measure_pace
 from survey_failover import run_scenario
 
 # With one sender for each receiver, or with short writes, the files give every connection's
-# progress. What remains is that spray samples the drain time once a window, from sent bytes.
-MAX_SCORE_DIFFERENCE = 0.05
+# progress to within a few packets.
+MAX_SCORE_DIFFERENCE = 0.02
 NIC_COUNT = 16
 PACKET_COUNT = 8000
 PORT_PACKET_RATE = 12_500 / 4160

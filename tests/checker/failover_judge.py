@@ -1,4 +1,4 @@
-"""Judges P3 for one step from its CSV files, without spray, as docs/outputs.md defines it.
+"""Judges P3 for one step from its CSV files, without spray, as docs/verdicts.md defines it.
 
 Every NIC must be watched in bins of 1 us. The recovery time is that of one lasting `down` fault.
 It is stricter than spray's in one respect: a sender is expected to give the capacity of its

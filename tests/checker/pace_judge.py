@@ -3,7 +3,8 @@
 It covers one step with `down` and `flap` faults, on sequentially cabled NICs that have a port in
 every plane. Times are microseconds, sizes are wire bytes, and a series has one value for the start
 of each microsecond. The files give a receiver's progress, but only the first and the last
-placement of a write. In between, a write is assumed to keep a constant share of its receiver.
+placement of a write. In between, a write is assumed to keep a constant share of its receiver,
+unless packet traces are used.
 """
 
 import functools
@@ -16,6 +17,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from packet_traces import PacketTraces
 from run_files import HEADER_SIZE, PROMISED_RECOVERY_US, WINDOW_US, parse_quantity, read_rows
 
 MIN_DRAIN_TIME_US = 20
@@ -106,7 +108,8 @@ def add_series(total: Series, start: int, values: Series) -> None:
 class Progress:
     """How the bytes of one run were placed."""
 
-    def __init__(self, directory: Path, mtu: int) -> None:
+    def __init__(self, directory: Path, mtu: int, traces: PacketTraces | None, start: float) -> None:
+        """`traces` give the progress of the writes that share their receiver after `start`."""
         self.writes: list[Write] = []
         wire_sizes: defaultdict[int, int] = defaultdict(int)
         for row in read_rows(directory / "writes.csv"):
@@ -123,7 +126,12 @@ class Progress:
         for nic, sizes in bins.items():
             wire_ratio = wire_sizes[nic] / sum(sizes)
             self.placed_sizes[nic] = [size * wire_ratio for size in itertools.accumulate(sizes)]
-        self._estimates = {write: self._estimate_write(write) for write in self.writes}
+        self._estimates = {
+            write: self._trace_write(write, traces, mtu)
+            if traces and self._shares_receiver(write, start)
+            else self._estimate_write(write)
+            for write in self.writes
+        }
         estimated_totals = {nic: [0.0] * self.duration for nic in bins}
         for write in self.writes:
             add_series(estimated_totals[write.destination], 0, self._estimates[write])
@@ -135,6 +143,24 @@ class Progress:
             ]
             for nic, totals in estimated_totals.items()
         }
+
+    def _shares_receiver(self, write: Write, start: float) -> bool:
+        return write.last_placement_time > start and any(
+            other is not write
+            and other.destination == write.destination
+            and other.first_placement_time < write.last_placement_time
+            and write.first_placement_time < other.last_placement_time
+            for other in self.writes
+        )
+
+    def _trace_write(self, write: Write, traces: PacketTraces, mtu: int) -> Series:
+        last_time = write.last_placement_time
+        placed_sizes = [0.0] * (int(last_time) + 1)
+        times = traces.list_placement_times(write.source, write.destination, last_time)
+        for index, time in enumerate(times):
+            packet_size = mtu + HEADER_SIZE
+            placed_sizes[int(time)] += min(packet_size, write.size - index * packet_size)
+        return [write.size - size for size in itertools.accumulate(placed_sizes[:-1], initial=0.0)]
 
     def _estimate_write(self, write: Write) -> Series:
         placed_sizes = self.placed_sizes[write.destination]
@@ -156,14 +182,17 @@ class Progress:
 
 
 class PaceJudge:
-    def __init__(self, scenario: Table, directory: Path, has_faults: bool) -> None:
+    def __init__(
+        self, scenario: Table, directory: Path, has_faults: bool, traces: PacketTraces | None
+    ) -> None:
         self._fabric = scenario["fabric"]
         self._faults: list[Table] = scenario["fault"]
         self._has_faults = has_faults
         mtu = int(scenario["transport"]["mtu"])
         self._packet_size = mtu + HEADER_SIZE
         self._min_owed_size = MIN_OWED_PACKET_COUNT * self._packet_size
-        self._progress = Progress(directory, mtu)
+        start = min(map(get_start, self._faults)) + PROMISED_RECOVERY_US
+        self._progress = Progress(directory, mtu, traces, start)
         self._flaps_with_traffic = [
             fault for fault in self._faults if fault["kind"] == "flap" and self._has_traffic(fault)
         ]
@@ -291,9 +320,14 @@ class PaceJudge:
         return min(scores, default=None)
 
 
-def measure_pace(directory: Path, control_directory: Path | None = None) -> list[float | None]:
+def measure_pace(
+    directory: Path, control_directory: Path | None = None, trace_program: str | None = None
+) -> list[float | None]:
     """The score of each fault of the run in `directory`; None if no window was judged. With a
-    `control_directory`, that run is judged instead, against the healthy capacity."""
+    `control_directory`, that run is judged instead, against the healthy capacity. With a
+    `trace_program`, its packet traces replace the estimates."""
     scenario = tomllib.loads((directory / "scenario.toml").read_text())
-    judge = PaceJudge(scenario, control_directory or directory, control_directory is None)
+    judged_directory = control_directory or directory
+    traces = PacketTraces(trace_program, judged_directory) if trace_program else None
+    judge = PaceJudge(scenario, judged_directory, control_directory is None, traces)
     return [judge.measure_score(fault) for fault in scenario["fault"]]

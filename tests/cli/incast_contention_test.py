@@ -1,8 +1,6 @@
 """The P4 verdict on incasts that share ports or links with other traffic."""
 
-import unittest
-
-from cli_testing import CliTestCase
+from incast_testing import IncastTestCase
 
 OVERSUBSCRIBED_FABRIC = "fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 8, spines = 1 }\n"
 # Six incasts into the first leaf.
@@ -23,41 +21,53 @@ traffic = [
 )
 
 
-class ContentionTestCase(CliTestCase):
+class IncastVerdictTest(IncastTestCase):
     def judge_incast(self, scenario: str, *assignments: str, expected_status: int = 0) -> str:
         self.write_file("job.toml", scenario)
         options = [f"--set={text}" for text in assignments]
-        self.run_spray("run", "job.toml", "--output=out", "--overwrite", *options, expected_status=expected_status)
-        return str(self.read_summary("out")["promises"][3]["verdict"])
+        self.run_spray("run", "job.toml", "--output=last", "--overwrite", *options, expected_status=expected_status)
+        return str(self.read_summary("last")["promises"][3]["verdict"])
 
     def write_rows(self, *rows: str) -> None:
         self.write_file("rows.csv", "\n".join(["src,dst,bytes,start_ns", *rows]))
 
+    def assert_bottleneck(self, expected_resource: str) -> None:
+        promise = self.read_summary("last")["promises"][3]
+        self.assertEqual(promise["verdict"], "not_tested")
+        self.assertRegex(promise["evidence"], rf"x the fair-share time\..* on {expected_resource}\.")
 
-class IncastContentionTest(ContentionTestCase):
-    def test_fair_share_counts_the_ports_of_a_sender(self) -> None:
+    def test_busy_ports_of_a_sender_are_the_bottleneck(self) -> None:
         scenario = """fabric = { hosts = 16, nics_per_host = 1 }
 traffic = [
   { pattern = "incast", senders = 2, size = "2MB", receiver = 2, hosts = "0-1" },
   { pattern = "all-to-all", size = "2MB", hosts = "0-1,3-15" },
 ]"""
-        self.assertEqual(self.judge_incast(scenario), "held")
+        # A sender has 15 connections.
+        self.assert_within_limits(scenario, fair_share_us=[314])
+        self.assert_bottleneck("the ports out of NIC 0")
+
+    def test_busy_uplinks_of_a_senders_leaf_are_the_bottleneck(self) -> None:
+        self.write_rows(*(f"{nic},{nic + 8},4000000,100000" for nic in range(9, 16)))
+        self.assert_within_limits(SLOW_INCAST.replace("single-path", "adaptive"), fair_share_us=[334])
+        self.assert_bottleneck("the uplinks of leaf 1")
 
     def test_workers_give_the_same_evidence(self) -> None:
-        self.assertEqual(self.judge_incast(SHARED_LEAF), "held")
+        self.judge_incast(SHARED_LEAF)
+        self.assert_bottleneck("the spine links into leaf 0")
+        promises = self.read_summary("last")["promises"]
         self.compute_digest("job.toml", "--workers=2")
-        self.assertEqual(self.read_summary("last")["promises"], self.read_summary("out")["promises"])
+        self.assertEqual(self.read_summary("last")["promises"], promises)
 
-    def test_competitors_with_faults_on_all_paths_are_inconclusive(self) -> None:
-        fault = 'fault=[{ target="plane", count=8, kind="delay", extra_delay="1ns" }]'
-        self.assertEqual(self.judge_incast(SHARED_LEAF, fault), "inconclusive")
+    def test_high_priority_writes_take_the_receivers_ports(self) -> None:
+        self.write_rows("2,0,64000000,50000")
+        self.judge_incast(SLOW_INCAST, "transport={}", "traffic.1.priority=high")
+        self.assert_bottleneck("the ports into NIC 0")
 
-    def test_light_or_paused_neighbor_excuses_no_miss(self) -> None:
+    def test_light_or_finished_neighbor_excuses_no_miss(self) -> None:
         self.write_rows(*(f"{nic},1,1000,100000" for nic in range(16, 64)))
         self.assertEqual(self.judge_incast(SLOW_INCAST), "broken")
         self.write_rows(*(f"{nic},1,1000000,0" for nic in range(16, 48)))
-        fault = 'fault=[{ target="host", host=1, kind="pause", duration="2ms" }]'
-        self.assertEqual(self.judge_incast(SLOW_INCAST, fault), "broken")
+        self.assertEqual(self.judge_incast(SLOW_INCAST, "traffic.0.start=20ms"), "broken")
 
     def test_later_writes_of_the_same_connections_excuse_no_miss(self) -> None:
         scenario = "fabric = { hosts = 68, spines = 1 }\n" + "".join(
@@ -75,9 +85,9 @@ traffic = [
         blocks = 200 * '[[traffic]]\npattern = "list"\nfile = "rows.csv"\n'
         self.assertNotEqual(self.judge_incast(OVERSUBSCRIBED_FABRIC + incast + blocks), "held")
 
-    def test_wait_behind_a_write_on_shared_links_is_inconclusive(self) -> None:
+    def test_wait_behind_a_write_on_shared_links_is_not_tested(self) -> None:
         self.write_rows("8,0,1000000,0", *(f"{nic},{nic % 7 + 1},1000000,0" for nic in range(16, 44)))
-        self.assertEqual(self.judge_incast(SLOW_INCAST, "transport={}", "traffic.0.size=4096"), "inconclusive")
+        self.assertEqual(self.judge_incast(SLOW_INCAST, "transport={}", "traffic.0.size=4096"), "not_tested")
 
     def test_write_that_has_failed_excuses_no_miss(self) -> None:
         self.write_rows("8,0,64000000,0")
@@ -87,11 +97,3 @@ traffic = [
     def test_high_priority_write_after_the_limit_excuses_no_miss(self) -> None:
         self.write_rows("2,0,16000000,400000")
         self.assertEqual(self.judge_incast(SLOW_INCAST, "traffic.1.priority=high"), "broken")
-
-
-class KnownIssueIncastVerdictTest(ContentionTestCase):
-    @unittest.expectedFailure
-    def test_fair_share_counts_other_nics_of_a_senders_leaf(self) -> None:
-        self.addCleanup(self.read_summary, "out")
-        self.write_rows(*(f"{nic},{nic + 8},4000000,100000" for nic in range(9, 16)))
-        self.assertEqual(self.judge_incast(SLOW_INCAST, "transport={}"), "held")

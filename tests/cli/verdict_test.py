@@ -168,6 +168,26 @@ class VerdictTest(VerdictTestCase):
         pace = self.read_summary("last")["faults"][0]["pace"]
         self.assertEqual((pace["score"], pace["nic"], pace["start_ns"]), (0, 12, 300_000))
 
+    def test_recovery_time_ends_with_the_next_fault(self) -> None:
+        self.write_file("job.toml", FAILOVER + PLANTED_STALL.replace('"100us"', '"400us"'))
+        output = self.run_spray("run", "job.toml", "--output=out")
+        failure, stall = self.read_summary("out")["faults"]
+        self.assertLess(failure["recovery_ns"], 200_000)
+        self.assertEqual(failure["isolated_recovery_ns"], failure["recovery_ns"])
+        self.assertGreater(stall["recovery_ns"], 250_000)
+        self.assertRegex(output, r"P3 +held\n")
+
+    def test_faults_that_start_together_share_a_recovery_time_if_they_meet_traffic(self) -> None:
+        faults = (
+            f"--set=fault.{index}={{target='nic-link', nic={nic}, kind='down', at='100us'}}"
+            for index, nic in enumerate((15, 0, 4))
+        )
+        self.judge_promise("P3", FAILOVER, "--set=traffic.0.hosts=0-7", *faults)
+        idle, first, second = (fault["recovery_ns"] for fault in self.read_summary("last")["faults"])
+        self.assertIsNone(idle)
+        self.assertIsNotNone(first)
+        self.assertEqual(first, second)
+
     def test_flap_is_judged(self) -> None:
         flap = OBLIVIOUS_FAILOVER.replace('"down"', '"flap"\nperiod = "100us"\ndown_time = "90us"')
         self.assertEqual(self.judge_promise("P3", flap)[0], "inconclusive")
@@ -215,7 +235,7 @@ class VerdictTest(VerdictTestCase):
         self.assertEqual(verdict, "broken")
         self.assertEqual(evidence.partition(" The worst")[0], result[1].partition(" The worst")[0])
 
-    def test_stalled_connection_breaks_an_incast_that_ends_in_time(self) -> None:
+    def test_stall_under_a_fault_is_reported_for_an_incast_that_ends_in_time(self) -> None:
         options = ["--set=fabric={hosts=2, nics_per_host=1, nics_per_leaf=1, planes=1, spines=2}"]
         options.append("--set=traffic.0.size=50MB")
         self.assertEqual(self.judge_promise("P4", SLOW_INCAST, *options)[0], "held")
@@ -227,12 +247,22 @@ class VerdictTest(VerdictTestCase):
             verdict, evidence = self.judge_promise("P4", SLOW_INCAST, *options, fault)
             results.append((self.read_summary("last")["traffic"][0]["max_stall_ns"], verdict, evidence))
         stall_ns, verdict, evidence = max(results)
-        self.assertEqual(verdict, "broken")
+        self.assertEqual(verdict, "not_tested")
         self.assertRegex(evidence, r" [12]\.\d\dx the fair-share time")
         self.assertGreater(stall_ns, 1_900_000)
 
-    def test_delay_that_no_path_avoids_does_not_break_an_incast(self) -> None:
-        fault = "--set=fault=[{target='nic', nic=8, kind='delay', extra_delay='2ms'}]"
+    def test_miss_under_a_fault_is_not_tested_and_prints_its_ratio(self) -> None:
+        self.write_file("job.toml", SMALL_INCAST)
+        for keys in (
+            "target='nic', nic=8, kind='delay', extra_delay='2ms'",
+            "target='host', host=1, kind='pause', at='100us', duration='5ms'",
+            "target='host', host=0, kind='pause', duration='5ms'",
+        ):
+            output = self.run_spray("run", "job.toml", f"--set=fault=[{{{keys}}}]", "--output=out", "--overwrite")
+            self.assertRegex(output, r"P4 +not_tested\. .* \d\d\.\d\dx the fair-share time.* fault 0 covers")
+
+    def test_incast_within_the_limits_holds_under_a_fault(self) -> None:
+        fault = "--set=fault=[{target='spine', kind='down', at='20us', silent=true}]"
         self.assertEqual(self.judge_promise("P4", SMALL_INCAST, fault)[0], "held")
 
     def test_lone_write_on_an_idle_fabric_holds(self) -> None:
@@ -243,45 +273,35 @@ class VerdictTest(VerdictTestCase):
             verdict, _ = self.judge_promise("P4", SLOW_INCAST, "--set=traffic.0.size=4KiB", *options)
             self.assertEqual(verdict, "held", options)
 
-    def test_paused_host_does_not_break_an_incast(self) -> None:
-        scenario = SMALL_INCAST + '[[fault]]\ntarget = "host"\nkind = "pause"\nduration = "5ms"\n'
-        for keys in ('at = "1us"\nhost = 1', 'at = "100us"\nhost = 1', "host = 0"):
-            self.assertEqual(self.judge_promise("P4", scenario + keys)[0], "held", keys)
+    def test_fault_on_other_paths_or_at_other_times_excuses_no_miss(self) -> None:
+        for keys in ("nic=1", "nic=0, duration='50us'", "nic=0, at='1ms'"):
+            options = (f"--set=fault=[{{target='nic', kind='down', {keys}}}]", "--set=traffic.0.start=100us")
+            self.assertEqual(self.judge_promise("P4", SLOW_INCAST, *options)[0], "broken", keys)
 
-    def test_brief_outage_does_not_excuse_a_slow_incast(self) -> None:
-        outage = "--set=fault=[{target='nic', nic=0, kind='down', at='30us', duration='1ns'}]"
-        self.assertEqual(self.judge_promise("P4", SLOW_INCAST, outage)[0], "broken")
+    def test_broken_step_outranks_a_slower_one_under_a_fault(self) -> None:
+        fault = "--set=fault=[{target='nic', nic=0, kind='down', duration='5ms'}]"
+        self.assertEqual(self.judge_promise("P4", SLOW_INCAST, fault)[0], "not_tested")
+        self.assertEqual(self.judge_promise("P4", SLOW_INCAST, fault, "--set=job.steps=2")[0], "broken")
 
-    def test_failed_incast_is_broken_unless_a_fault_explains_it(self) -> None:
-        # A single path cannot leave the dead plane.
-        failure = "--set=fault=[{target='plane', plane=0, kind='down', silent=true}]"
-        for fault, expected_verdict in (
-            (failure, "broken"),
-            ("--set=fault=[{target='host', host=1, kind='crash', at='1us'}]", "not_tested"),
-        ):
-            verdict, _ = self.judge_promise("P4", SMALL_INCAST, fault, *SINGLE_PATH, expected_status=1)
-            self.assertEqual(verdict, expected_verdict)
+    def test_incast_that_a_crash_fails_is_not_tested(self) -> None:
+        crash = "--set=fault=[{target='host', host=1, kind='crash', at='1us'}]"
+        verdict, evidence = self.judge_promise("P4", SMALL_INCAST, crash, expected_status=1)
+        self.assertEqual(verdict, "not_tested")
+        self.assertRegex(evidence, "writes to NIC 0 failed.* fault 0 covers")
 
-    def test_only_a_long_outage_excuses_a_timeout(self) -> None:
-        plane = "--set=fault.0={target='plane', plane=0, kind='down', silent=true}"
-        for keys, expected_verdict in (
-            ("kind='down', duration='1ns'", "broken"),
-            ("kind='down', duration='2ms'", "broken"),
-            ("kind='down', duration='6ms'", "not_tested"),
-            ("kind='delay', duration='6ms', extra_delay='20ms'", "not_tested"),
-        ):
-            outage = f"--set=fault.1={{target='nic', nic=0, at='30us', {keys}}}"
-            options = (*SINGLE_PATH, plane, outage)
-            verdict, _ = self.judge_promise("P4", SMALL_INCAST, *options, expected_status=1)
-            self.assertEqual(verdict, expected_verdict, keys)
+    def test_writes_to_one_buffer_are_not_tested(self) -> None:
+        options = ("--set=traffic.0.size=4KiB", "--set=traffic.0.writes=64", "--set=traffic.0.senders=2")
+        verdict, evidence = self.judge_promise("P4", SMALL_INCAST, *options, "--set=traffic.0.overlap=true")
+        self.assertEqual(verdict, "not_tested")
+        self.assertIn("`overlap`", evidence)
 
-    def test_fair_share_counts_writes_that_a_pause_delayed(self) -> None:
+    def test_writes_that_a_pause_delayed_break_no_later_incast(self) -> None:
         scenario = """fabric = { hosts = 4 }
 traffic = [{ pattern = "incast", hosts = "1-1", senders = 8, size = "4MB" },
            { pattern = "incast", hosts = "2-2", senders = 1, size = "2MB", start = "2050us" }]
 fault = [{ target = "host", host = 1, kind = "pause", at = "1us", duration = "2ms" }]
 """
-        self.assertEqual(self.judge_promise("P4", scenario)[0], "held")
+        self.assertEqual(self.judge_promise("P4", scenario)[0], "not_tested")
         # The paused writes have ended by then, and do not excuse a write on one of eight ports.
         options = ("--set=transport.path_selection=single-path", "--set=traffic.0.size=4KiB")
         verdict, _ = self.judge_promise("P4", scenario, *options, "--set=traffic.1.start=4ms")
@@ -301,7 +321,7 @@ fault = [{ target = "plane", kind = "down", at = "50us" }]
 """
         verdict, evidence = self.judge_promise("P3", scenario, "--control")
         self.assertEqual(verdict, "inconclusive")
-        self.assertIn("makes a sender's writes overlap", evidence)
+        self.assertIn("it got 85% of an equal share", evidence)
 
     def test_overlap_that_only_a_slow_transport_has_excuses_no_dip(self) -> None:
         # At 85% of the surviving capacity the first ring would end at 1,147 us.

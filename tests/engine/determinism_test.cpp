@@ -249,7 +249,7 @@ TEST(DeterminismTest, DependentTrafficMatchesOracleOnThreadsAndPartitions) {
   expect_same_results(run.get_summary(), run_staged(scenario, 3));
 }
 
-TEST(DeterminismTest, PaceScoresSurviveMovesAndInjections) {
+TEST(DeterminismTest, FailoverTestsSurviveMovesAndInjections) {
   check_random_scenarios(5'000'000, 4, [](const Scenario& random_scenario) {
     // Sparse traffic leaves some leaves idle, and the delay idles the whole fabric.
     Scenario scenario = parse_scenario(R"(
@@ -266,7 +266,10 @@ TEST(DeterminismTest, PaceScoresSurviveMovesAndInjections) {
       ])",
                                        {"seed=" + std::to_string(random_scenario.seed)});
     const RunSummary expected = run_staged(scenario);
-    EXPECT_GE(expected.totals.pace_scores.size(), 2);
+    EXPECT_GE(
+        std::ranges::count_if(expected.totals.faults,
+                              [](const auto& fault) { return fault.second.pace.is_judged(); }),
+        2);
 
     const std::vector<Fault> faults = std::exchange(scenario.faults, {});
     PartitionedRun run(scenario, 2);
@@ -283,7 +286,10 @@ TEST(DeterminismTest, PaceScoresSurviveMovesAndInjections) {
       }
     }
     metrics::Totals totals = expected.totals;
-    totals.pace_scores = run.get_summary().totals.pace_scores;
+    for (auto& [index, fault_totals] : totals.faults) {
+      fault_totals.pace = run.get_summary().totals.faults.get_value(index).pace;
+      fault_totals.recovery = run.get_summary().totals.faults.get_value(index).recovery;
+    }
     EXPECT_TRUE(serialize_totals(totals) == serialize_totals(expected.totals));
   });
 }

@@ -45,7 +45,7 @@ class Oracle {
     } else if (command.kind == RoundKind::kEndStep) {
       end_time_ = command.time - command.time % get_window_duration(model_.scenario.fabric);
       leaf.nics.finish_step();
-      summary_.add_chunk(leaf.recorder.end_step(command.time));
+      summary_.add_chunk(model_, leaf.recorder.end_step(command.time));
     }
   }
 

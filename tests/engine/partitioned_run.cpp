@@ -52,7 +52,7 @@ bool PartitionedRun::run_round() {
       }
     }));
     for (const metrics::ResultChunk& chunk : partition->take_results()) {
-      summary_.add_chunk(chunk);
+      summary_.add_chunk(model_, chunk);
     }
   }
   inbound_ = std::move(outbound);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 
 #include "analysis/metrics/result_chunk.hpp"
+#include "analysis/verdicts/step_verdicts.hpp"
 #include "sim/engine/simulation.hpp"
 
 namespace spray::engine {
@@ -14,8 +16,16 @@ struct RunSummary {
   fabric::PacketCounts packets;
   std::uint64_t round_count = 0;
   bool is_stuck = false;
+  metrics::ResultChunk open_step;  // Of the leaves that have ended the current step.
 
-  void add_chunk(const metrics::ResultChunk& chunk) { totals.merge(chunk.totals); }
+  void add_chunk(const Model& model, metrics::ResultChunk chunk) {
+    open_step.merge(std::move(chunk));
+    if (open_step.leaf_count == model.topology.get_leaf_count()) {
+      std::ranges::sort(open_step.rows, {}, &metrics::LeafRows::leaf);
+      metrics::judge_step(model.scenario, model.topology, model.environment.plan, open_step);
+      totals.merge(std::exchange(open_step, {}).totals);
+    }
+  }
 
   [[nodiscard]] bool is_fabric_empty() const {
     return packets.sent + packets.duplicated == packets.delivered + packets.dropped + packets.lost;
@@ -41,13 +51,14 @@ struct RunSummary {
 inline RunSummary run_model(const Model& model, std::uint32_t thread_count = 1) {
   RunSummary summary;
   run_simulation(
-      model, {.thread_count = thread_count,
-              .handle_result = [&](const metrics::ResultChunk& chunk) { summary.add_chunk(chunk); },
-              .handle_progress =
-                  [&](const Progress& progress) {
-                    summary.packets = progress.packets;
-                    ++summary.round_count;
-                  }});
+      model,
+      {.thread_count = thread_count,
+       .handle_result = [&](const metrics::ResultChunk& chunk) { summary.add_chunk(model, chunk); },
+       .handle_progress =
+           [&](const Progress& progress) {
+             summary.packets = progress.packets;
+             ++summary.round_count;
+           }});
   return summary;
 }
 

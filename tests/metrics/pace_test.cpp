@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "analysis/verdicts/backlog_table.hpp"
+#include "analysis/verdicts/step_verdicts.hpp"
 #include "metrics/metrics_testing.hpp"
 
 namespace spray::metrics {
@@ -29,104 +31,69 @@ class ScriptedFabric {
   ScriptedFabric(std::string_view faults, const std::vector<std::string>& overrides)
       : model_(std::string(test::kSmallRing).append(faults), overrides) {
     for (NicId nic = 0; nic < model_.scenario.fabric.get_nic_count(); ++nic) {
-      halves_.emplace_back();
       for (std::uint32_t index = 0; index < model_.plan.get_incoming_count(nic); ++index) {
         const workload::PlannedWrite write = model_.plan.get_incoming_write(0, nic, index);
-        transfers_.push_back({write, 0.0});
-        halves_.back().emplace_back(write.size);
+        transfers_.push_back({write, write.size, 0.0});
       }
     }
     for (std::uint32_t leaf = 0; leaf < model_.topology.get_leaf_count(); ++leaf) {
-      recorders_.push_back(make_recorder(leaf));
+      recorders_.push_back(model_.make_recorder(leaf));
     }
   }
 
   Totals run_step(const PortProfile& get_port_count) {
-    for (int time_us = 0; time_us < 4000; time_us += 4) {
-      for (LeafRecorder& recorder : recorders_) {
-        recorder.get_pace_tracker().begin_window(time_us * 1us, (time_us + 4) * 1us);
+    for (int time_us = 0; time_us < 4000; ++time_us) {
+      for (Transfer& transfer : transfers_) {
+        advance_transfer(transfer, time_us * 1us, get_port_count(transfer.write, time_us));
       }
-      for (int slot = time_us; slot < time_us + 4; ++slot) {
-        for (Transfer& transfer : transfers_) {
-          advance_transfer(transfer, slot * 1us, get_port_count(transfer.write, slot));
-        }
+      for (std::uint32_t leaf = 0; time_us % 100 == 0 && leaf < recorders_.size(); ++leaf) {
+        LeafRecorder restored = model_.make_recorder(leaf);
+        test::restore_state(restored, test::save_state(recorders_[leaf]));
+        recorders_[leaf] = std::move(restored);
       }
-      end_window(/*restores=*/time_us % 100 == 0);
     }
-    Totals totals;
+    EXPECT_EQ(std::ranges::count(transfers_, 0, &Transfer::missing_size), transfers_.size());
+    ResultChunk chunk;
     for (LeafRecorder& recorder : recorders_) {
-      totals.merge(recorder.end_step(300ms).totals);
+      chunk.merge(recorder.end_step(300ms));
     }
-    return totals;
+    judge_step(model_.scenario, model_.topology, model_.plan, chunk);
+    return chunk.totals;
   }
 
  private:
   struct Transfer {
     workload::PlannedWrite write;
+    std::uint64_t missing_size;
     double packet_credit;
   };
 
-  LeafRecorder make_recorder(std::uint32_t leaf) {
-    LeafRecorder recorder = model_.make_recorder(leaf);
-    for (const NicId nic : model_.topology.get_leaf_nics(leaf)) {
-      recorder.get_pace_tracker().attach_memory(model_.topology.get_location(nic).index,
-                                                halves_[nic]);
-    }
-    return recorder;
-  }
-
   void advance_transfer(Transfer& transfer, Picoseconds time, double port_count) {
     const workload::PlannedWrite& write = transfer.write;
-    const NicLocation& source = model_.topology.get_location(write.source);
     const NicLocation& destination = model_.topology.get_location(write.destination);
-    PaceTracker& sender = recorders_[source.leaf].get_pace_tracker();
     LeafRecorder& receiver = recorders_[destination.leaf];
-    if (time == write.start && sender.record_post(source.index, write, time)) {
-      receiver.get_pace_tracker().record_post_notice(destination.index, write.incoming_index, time);
-    }
-    workload::ReceiverHalf& half = halves_[write.destination][write.incoming_index];
     transport::PacketHeader header{};
     header.source = write.source;
+    header.data.immediate = write.incoming_index;
     transfer.packet_credit += time >= write.start ? port_count * kPortPacketRate : 0.0;
-    for (; transfer.packet_credit >= 1 && half.get_missing_size() != 0; --transfer.packet_credit) {
-      half.add_placement(write.size - half.get_missing_size(), 4096, time);
-      if (half.get_missing_size() == 0) {
-        EXPECT_TRUE(half.end_placement());
-      }
-      sender.record_transmission(source.index, write.destination, 4160, 1);
-      sender.record_acknowledgement(source.index, 0);
+    for (; transfer.packet_credit >= 1 && transfer.missing_size != 0; --transfer.packet_credit) {
       receiver.record_placement(destination.index, header, 0, 4096, time + 500ns);
-    }
-  }
-
-  void end_window(bool restores) {
-    DrainSample sample;
-    for (LeafRecorder& recorder : recorders_) {
-      recorder.get_pace_tracker().end_window();
-      sample.merge(recorder.get_pace_tracker().get_drain_sample());
-    }
-    for (std::uint32_t leaf = 0; leaf < recorders_.size(); ++leaf) {
-      if (restores) {
-        LeafRecorder restored = make_recorder(leaf);
-        test::restore_state(restored, test::save_state(recorders_[leaf]));
-        recorders_[leaf] = std::move(restored);
+      transfer.missing_size -= 4096;
+      if (transfer.missing_size == 0) {
+        receiver.record_write(test::make_placed_write(write, write.start, time + 500ns));
       }
-      recorders_[leaf].get_pace_tracker().record_drain_sample(sample);
     }
   }
 
   test::MeasuredScenario model_;
-  std::vector<std::vector<workload::ReceiverHalf>> halves_;  // By NIC.
   std::vector<Transfer> transfers_;
   std::vector<LeafRecorder> recorders_;
 };
 
-// Of the failures that start at 100 us.
+// Of the first fault.
 PaceScore measure_pace(const PortProfile& profile, const std::vector<std::string>& overrides = {},
                        std::string_view faults = kPlaneFailure) {
-  return ScriptedFabric(faults, overrides)
-      .run_step(profile)
-      .pace_scores.get_value(Picoseconds{100us}.count());
+  return ScriptedFabric(faults, overrides).run_step(profile).faults.get_value(0).pace;
 }
 
 // Seven ports, but `port_count` into NIC 2 during [`begin_us`, `end_us`).
@@ -174,32 +141,26 @@ TEST(PaceTest, OwesASmallBacklogOnlyThePaceOfTheLargest) {
   EXPECT_LT(measure_small_writes(1.4), 0.8);
 }
 
-TEST(BacklogTrackerTest, DividesWhatLostThePlaneByTheSendersOtherPlanes) {
+TEST(BacklogTableTest, DividesWhatLostThePlaneByTheSendersOtherPlanes) {
   const test::MeasuredScenario model(std::string(test::kSmallRing).append(kPlaneFailure),
                                      {"fault.0.target=leaf", "fault.0.leaf=0"});
-  const FaultList faults{model.scenario.faults.data()};
-  BacklogTracker backlogs({&model.scenario, &model.topology, &model.plan, 0});
-  backlogs.begin_period(find_failure_period(faults, model.scenario.fabric, 100us), faults);
+  SurvivingCapacity capacity(model.topology, {model.scenario.faults.data()});
+  BacklogTable backlogs(model.topology, capacity, capacity.find_epoch(100us), /*failed_planes=*/1);
   // NIC 2 keeps eight ports, but reaches both NICs of leaf 0 through seven.
-  backlogs.add_incoming_size(0, 2, 7 * 12'500 * 100);
-  backlogs.add_incoming_size(1, 2, 7 * 12'500 * 100);
-  EXPECT_NEAR(test::to_microseconds(backlogs.sample_drain_time(faults, 100us)), 200, 0.01);
+  backlogs.add_size(backlogs.add_route(2, 0), 7 * 12'500 * 100);
+  backlogs.add_size(backlogs.add_route(2, 1), 7 * 12'500 * 100);
+  EXPECT_NEAR(backlogs.compute_drain_time(), 200e6, 1e4);
 }
 
-TEST(BacklogTrackerTest, CountsSentBytesUntilHalfARoundTripBeforeTheirAck) {
-  const test::MeasuredScenario model(std::string(test::kSmallRing).append(kPlaneFailure), {});
-  const FaultList faults{model.scenario.faults.data()};
-  BacklogTracker backlogs({&model.scenario, &model.topology, &model.plan, 0});
-  backlogs.begin_period(find_failure_period(faults, model.scenario.fabric, 100us), faults);
-  // Each window of 4 us sends 10 packets, whose ACKs come five windows later.
-  constexpr std::int64_t kWindowSize = 7 * 12'500 * 4;
-  backlogs.record_post(0, 2, 20 * kWindowSize);
-  for (std::uint32_t window = 1; window <= 20; ++window) {
-    backlogs.record_transmission(0, 2, kWindowSize, 10);
-    backlogs.set_unacknowledged_count(0, 10 * std::min(window, 5U));
-    EXPECT_NEAR(test::to_microseconds(backlogs.sample_drain_time(faults, 100us)),
-                window <= 5 ? 80 : 80 - 4 * (window - 4), 0.01);
-  }
+TEST(PaceTest, IsTheSameIfTheWholeFabricPausesBetweenPackets) {
+  const auto measure_bursts = [](double port_count) {
+    return measure_pace([=](const workload::PlannedWrite& /*write*/, int time_us) {
+             return time_us % 10 == 0 ? 10 * port_count : 0.0;
+           })
+        .score;
+  };
+  EXPECT_NEAR(measure_bursts(7), 1.0, 0.02);
+  EXPECT_NEAR(measure_bursts(4.2), 0.6, 0.02);
 }
 
 TEST(PaceTest, OwesAWriteFromOneRoundTripAfterItsPost) {
@@ -208,6 +169,36 @@ TEST(PaceTest, OwesAWriteFromOneRoundTripAfterItsPost) {
   };
   EXPECT_NEAR(measure_start(508), 1.0, 0.02);
   EXPECT_NEAR(measure_start(518), 0.5, 0.02);
+}
+
+TEST(PaceTest, DrainTimeCountsAPostAtOnce) {
+  // NIC 2 is owed its ports until a write of four times its backlog is posted to another NIC.
+  const auto measure_dip = [](int begin_us) {
+    return measure_pace(make_dip(begin_us, begin_us + 20, 3.5),
+                        {"traffic.0.hosts=1-2",
+                         "traffic.1={pattern='ring', size='128MiB', hosts='0,3', start='400us'}"})
+        .score;
+  };
+  EXPECT_NEAR(measure_dip(380), 0.5, 0.02);
+  EXPECT_GT(measure_dip(400), 0.85);
+}
+
+TEST(StepReplayTest, ASenderOwesItsPortsToItsLastOpenConnection) {
+  // Each sender's three short writes end after 228 us.
+  const auto measure_recovery = [](double port_count) {
+    const PortProfile profile = [=](const workload::PlannedWrite& write, int time_us) {
+      const bool is_in_dip = write.destination == 2 && time_us >= 400 && time_us < 420;
+      return write.traffic_block == 1 ? 1.75
+                                      : (time_us < 229 ? 1.75 : (is_in_dip ? port_count : 7.0));
+    };
+    return ScriptedFabric(kPlaneFailure,
+                          {"traffic.1={pattern='all-to-all', size='4800KiB'}", "fault.0.at=30us"})
+        .run_step(profile)
+        .faults.get_value(0)
+        .recovery;
+  };
+  EXPECT_EQ(measure_recovery(6.0).duration, 0us);
+  EXPECT_EQ(measure_recovery(5.9).certain_duration, 371us);
 }
 
 TEST(PaceTest, GivesALaterOutageNewTimeOnlyAfterALongUpTime) {
@@ -226,8 +217,8 @@ TEST(PaceTest, JudgesEachFailureUntilTheNextFault) {
           .run_step([](const workload::PlannedWrite& /*write*/, int time_us) {
             return time_us < 400 ? 7.0 : (time_us < 600 ? 0.0 : 4.5);
           });
-  EXPECT_NEAR(totals.pace_scores.get_value(Picoseconds{100us}.count()).score, 1.0, 0.02);
-  EXPECT_NEAR(totals.pace_scores.get_value(Picoseconds{400us}.count()).score, 0.75, 0.02);
+  EXPECT_NEAR(totals.faults.get_value(0).pace.score, 1.0, 0.02);
+  EXPECT_NEAR(totals.faults.get_value(1).pace.score, 0.75, 0.02);
 }
 
 TEST(PaceTest, JudgesNoWindowOfAShortFailureOrOfAnotherKindOfFault) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <set>
 
 #include "metrics/metrics_testing.hpp"
 
@@ -26,12 +27,20 @@ at = "100us"
 duration = "300us"
 )";
 
+// Records the write `index` into NIC 0.
+void record_write(const MeasuredScenario& model, LeafRecorder& recorder, std::uint32_t index,
+                  Picoseconds post_time, Picoseconds placement_time) {
+  recorder.record_write(test::make_placed_write(model.plan.get_incoming_write(0, 0, index),
+                                                post_time, placement_time));
+}
+
 // Places the 64 MiB of NIC 0, or what fits in 1 ms, at the rate of `get_share`.
 FaultTotals measure_fault(std::string_view faults, const RateProfile& get_share,
                           const std::vector<std::string>& overrides = {}) {
   const MeasuredScenario model(std::string(test::kSmallRing).append(faults), overrides);
   LeafRecorder recorder = model.make_recorder(0);
   std::uint32_t remaining_size = 64 << 20;
+  Picoseconds placement_time = 200ms;
   for (int time = 0; time < 1000 && remaining_size != 0; ++time) {
     const auto size =
         std::min(remaining_size, static_cast<std::uint32_t>(get_share(time) * kLineSize));
@@ -39,12 +48,14 @@ FaultTotals measure_fault(std::string_view faults, const RateProfile& get_share,
       recorder.record_placement(0, {}, 0, size, time * 1us + 500ns);
     }
     remaining_size -= size;
+    placement_time = remaining_size == 0 ? time * 1us + 500ns : placement_time;
     if (time == 130) {
       LeafRecorder restored = model.make_recorder(0);
       test::restore_state(restored, test::save_state(recorder));
       recorder = std::move(restored);
     }
   }
+  record_write(model, recorder, 0, 0us, placement_time);
   return recorder.end_step(300ms).totals.faults.get_value(0);
 }
 
@@ -86,10 +97,19 @@ TEST(RecoveryTest, LastsUntilTheFaultEndsIfGoodputNeverReturns) {
 TEST(RecoveryTest, CountsARelapseUnlessAnotherFaultCameFirst) {
   const std::string faults =
       std::string(kSenderLinkDown) + "[[fault]]\ntarget = 'spine'\nkind = 'down'\nat = '200us'\n";
-  const FaultTotals totals =
-      measure_fault(faults, [](int time) { return time >= 250 && time < 270 ? 0.0 : 1.0; });
-  EXPECT_GT(totals.recovery.duration, 150us);
-  EXPECT_EQ(totals.isolated_recovery.duration, 0us);
+  const auto get_share = [](int time) { return time >= 250 && time < 270 ? 0.0 : 1.0; };
+  EXPECT_GT(measure_fault(kSenderLinkDown, get_share).recovery.duration, 150us);
+  EXPECT_EQ(measure_fault(faults, get_share).recovery.duration, 0us);
+}
+
+TEST(RecoveryTest, IsMeasuredLongAfterTheStepsStart) {
+  const auto get_share = [](int time) { return time >= 500 && time < 550 ? 0.0 : 1.0; };
+  for (int start_us = 480; start_us <= 500; ++start_us) {
+    EXPECT_EQ(
+        measure_fault(kSenderLinkDown, get_share, {"fault.0.at=" + std::to_string(start_us) + "us"})
+            .recovery.duration,
+        (545 - start_us) * 1us);
+  }
 }
 
 TEST(RecoveryTest, IgnoresTheTailOfTheTraffic) {
@@ -100,33 +120,62 @@ TEST(RecoveryTest, IgnoresTheTailOfTheTraffic) {
 }
 
 // NIC 0 of an all-to-all receives at the line rate for 300 us, and then at `later_share`. Its
-// writes from `finished_sources` are delivered at that time.
-Picoseconds measure_all_to_all_tail(const std::vector<NicId>& finished_sources,
-                                    double later_share) {
-  const MeasuredScenario model(std::string(test::kSmallRing).append(kSenderLinkDown),
-                               {"traffic.0.pattern=all-to-all"});
+// writes from `finished_sources` are placed at that time.
+Recovery measure_all_to_all_tail(const std::vector<NicId>& finished_sources, double later_share,
+                                 const MeasuredScenario& model = MeasuredScenario(
+                                     std::string(test::kSmallRing).append(kSenderLinkDown),
+                                     {"traffic.0.pattern=all-to-all"})) {
   LeafRecorder recorder = model.make_recorder(0);
   for (int time = 0; time < 500; ++time) {
     const auto size = static_cast<std::uint32_t>((time < 300 ? 1.0 : later_share) * kLineSize);
     recorder.record_placement(0, {}, 0, size, time * 1us + 500ns);
-    for (std::uint32_t index = 0; time == 300 && index < 3; ++index) {
-      if (std::ranges::count(finished_sources, model.plan.get_incoming_write(0, 0, index).source) !=
-          0) {
-        recorder.record_delivery(0, index);
-      }
-    }
   }
-  return recorder.end_step(300ms).totals.faults.get_value(0).recovery.duration;
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    const NicId source = model.plan.get_incoming_write(0, 0, index).source;
+    record_write(model, recorder, index, 0us,
+                 std::ranges::count(finished_sources, source) != 0 ? 300us : 200ms);
+  }
+  return recorder.end_step(300ms).totals.faults.get_value(0).recovery;
 }
 
 TEST(RecoveryTest, AllowsOnlyWhatTheUnfinishedSendersOffer) {
   // NIC 3 has seven planes for three peers: 85% of that is 24.8% of the line rate.
-  EXPECT_EQ(measure_all_to_all_tail({1, 2}, 0.25), 0us);
-  EXPECT_EQ(measure_all_to_all_tail({1, 2}, 0.245), 281us);
+  EXPECT_EQ(measure_all_to_all_tail({1, 2}, 0.25).duration, 0us);
+  EXPECT_EQ(measure_all_to_all_tail({1, 2}, 0.245).duration, 281us);
   // With NIC 2 as well, it is 53.1%.
-  EXPECT_EQ(measure_all_to_all_tail({1}, 0.535), 0us);
-  EXPECT_EQ(measure_all_to_all_tail({1}, 0.525), 281us);
-  EXPECT_EQ(measure_all_to_all_tail({}, 0.8), 281us);
+  EXPECT_EQ(measure_all_to_all_tail({1}, 0.535).duration, 0us);
+  EXPECT_EQ(measure_all_to_all_tail({1}, 0.525).duration, 281us);
+  EXPECT_EQ(measure_all_to_all_tail({}, 0.8).duration, 281us);
+}
+
+TEST(RecoveryTest, SeparatesTheWindowsWhoseLimitIsAnEstimate) {
+  EXPECT_EQ(measure_all_to_all_tail({}, 0.5).certain_duration, 281us);
+  const Recovery recovery = measure_all_to_all_tail({1}, 0.5);
+  EXPECT_EQ(recovery.duration, 281us);
+  EXPECT_EQ(recovery.certain_duration, kUnset);
+  EXPECT_LT(recovery.certain_end, 200us);
+}
+
+TEST(RecoveryTest, AllowsASenderTheLesserOfAnEqualAndAWeightedShare) {
+  std::set<bool> orders;
+  for (int seed = 1; seed <= 8; ++seed) {
+    const MeasuredScenario model(
+        std::string(test::kSmallRing).append(kSenderLinkDown),
+        {"traffic.0.pattern=all-to-all", "traffic.0.size=['32MB', '256MB']",
+         "seed=" + std::to_string(seed)});
+    double sent_size = 0;
+    double received_size = 0;
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      const workload::PlannedWrite write = model.plan.get_outgoing_write(0, 3, index);
+      sent_size += static_cast<double>(write.size);
+      received_size += write.destination == 0 ? static_cast<double>(write.size) : 0.0;
+    }
+    orders.insert(received_size / sent_size < 1.0 / 3);
+    const double share = 0.85 * 7 / 8 * std::min(received_size / sent_size, 1.0 / 3);
+    EXPECT_EQ(measure_all_to_all_tail({1, 2}, 1.01 * share, model).duration, 0us) << seed;
+    EXPECT_EQ(measure_all_to_all_tail({1, 2}, 0.97 * share, model).duration, 281us) << seed;
+  }
+  EXPECT_EQ(orders.size(), 2);
 }
 
 // NIC 0 gets a ring's 20 MB at the line rate, which takes 203 us, and then nothing until 600 us.
@@ -138,9 +187,6 @@ FaultTotals measure_dependent_block(Picoseconds post_time) {
        "traffic.1={after='first', pattern='ring', size='20MB'}", "fault.0.duration=forever"});
   LeafRecorder recorder = model.make_recorder(0);
   for (int time = 0; time < 803; ++time) {
-    if (time * 1us == post_time) {
-      recorder.record_post_notice(0, 1, post_time);
-    }
     if (time < 203 || time >= 600) {
       recorder.record_placement(0, {}, 0, static_cast<std::uint32_t>(kLineSize),
                                 time * 1us + 500ns);
@@ -149,59 +195,18 @@ FaultTotals measure_dependent_block(Picoseconds post_time) {
     test::restore_state(restored, test::save_state(recorder));
     recorder = std::move(restored);
   }
+  record_write(model, recorder, 0, 0us, 203us);
+  record_write(model, recorder, 1, post_time, 803us);
   return recorder.end_step(300ms).totals.faults.get_value(0);
 }
 
 TEST(RecoveryTest, CountsADependentWriteOnlyFromItsPost) {
   const FaultTotals late_post = measure_dependent_block(596us);
   EXPECT_EQ(late_post.recovery.duration, 0us);
-  EXPECT_LT(late_post.max_testable_recovery, 100us);
+  EXPECT_LT(late_post.recovery.certain_end, 100us);
   // A window passes with 15 of its 20 us at the line rate.
   EXPECT_EQ(measure_dependent_block(50us).recovery.duration, 495us);
   EXPECT_EQ(measure_dependent_block(150us).recovery.duration, 495us);
-}
-
-// Whether 20 us at `share` of the line rate reach the limit of NIC 0 without faults.
-bool reaches_limit(const MeasuredScenario& model, double share,
-                   const GoodputLimit::Progress& progress) {
-  GoodputLimit limit({&model.scenario, &model.topology, &model.plan, 0},
-                     model.bounds_cache.get_outgoing_sizes());
-  return limit.is_reached(share * 20 * kLineSize, {0, 0, 100us, 120us}, {}, progress);
-}
-
-IndexSet make_index_set(const std::vector<std::uint32_t>& indexes) {
-  IndexSet set;
-  for (const std::uint32_t index : indexes) {
-    set.insert(index);
-  }
-  return set;
-}
-
-TEST(GoodputLimitTest, DividesASenderByItsDrawnSizes) {
-  const MeasuredScenario model(test::kSmallRing,
-                               {"traffic.0.pattern=all-to-all", "traffic.0.size=['1MB', '64MB']"});
-  const workload::PlannedWrite open_write = model.plan.get_incoming_write(0, 0, 2);
-  double sent_size = 0;
-  for (std::uint32_t index = 0; index < 3; ++index) {
-    sent_size +=
-        static_cast<double>(model.plan.get_outgoing_write(0, open_write.source, index).size);
-  }
-  const double expected_share = static_cast<double>(open_write.size) / sent_size;
-  const IndexSet posted = make_index_set({0, 1, 2});
-  const IndexSet delivered = make_index_set({0, 1});
-  EXPECT_TRUE(reaches_limit(model, 1.001 * expected_share, {&posted, &delivered}));
-  EXPECT_FALSE(reaches_limit(model, 0.999 * expected_share, {&posted, &delivered}));
-}
-
-TEST(GoodputLimitTest, ASenderOffersNothingForWritesThatItHasNotPosted) {
-  const MeasuredScenario model(test::kSmallRing,
-                               {"traffic.0={name='first', pattern='all-to-all', size='8MB'}",
-                                "traffic.1={after='first', pattern='all-to-all', size='8MB'}"});
-  const IndexSet posted = make_index_set({0, 1, 2});
-  const IndexSet delivered = make_index_set({0, 1});
-  EXPECT_TRUE(reaches_limit(model, 1.001 / 6, {&posted, &delivered}));
-  const IndexSet all = make_index_set({0, 1, 2, 3, 4, 5});
-  EXPECT_FALSE(reaches_limit(model, 0.99, {&all, &delivered}));
 }
 
 TEST(RecoveryTest, IsNotMeasuredOnANicThatWasNotSaturated) {

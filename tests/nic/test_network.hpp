@@ -22,7 +22,6 @@ struct RecordList {
 
   void record_write(const WriteRecord& record) { records.push_back(record); }
   void record_first_post(const auto&... /*arguments*/) {}
-  RecordList& get_pace_tracker() { return *this; }
   RecordList& get_evidence_collector() { return *this; }
   void record_sent_data(const auto&... /*arguments*/) {}
   void record_arrival(const auto&... /*arguments*/) {}
@@ -31,16 +30,11 @@ struct RecordList {
   void record_observation(std::uint32_t /*nic_index*/,
                           const transport::RouteObservation& /*observation*/,
                           Picoseconds /*time*/) {}
-  void attach_memory(const auto&... /*arguments*/) {}
-  bool record_post(const auto&... /*arguments*/) { return false; }
-  void record_post_notice(const auto&... /*arguments*/) {}
+  void record_post(const auto&... /*arguments*/) {}
   void record_completion(const auto&... /*arguments*/) {}
-  void record_transmission(const auto&... /*arguments*/) {}
-  void record_acknowledgement(const auto&... /*arguments*/) {}
   void record_final_packet(const auto&... /*arguments*/) {}
   void record_unplaced_packet(const auto&... /*arguments*/) {}
   void record_placement(const auto&... /*arguments*/) {}
-  void record_delivery(const auto&... /*arguments*/) {}
   void record_missing_packet(const auto&... /*arguments*/) {}
   void record_trimmed_header(const auto&... /*arguments*/) {}
   void record_path_event(const auto&... /*arguments*/) {}

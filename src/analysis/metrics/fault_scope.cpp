@@ -80,8 +80,22 @@ const FaultList& FaultSelector::get_faults(Picoseconds begin, Picoseconds time) 
     cached_data_ = faults_->data();
     cached_count_ = faults_->size();
     selection_ = select_faults(*faults_, begin_, horizon_);
+    link_faults_.reset();
   }
   return selection_;
+}
+
+const FaultList& FaultSelector::get_link_faults(Picoseconds begin, Picoseconds time, LinkId link) {
+  const FaultList& faults = get_faults(begin, time);
+  if (!link_faults_) {
+    link_faults_.emplace();
+    for (const Fault* fault : faults) {
+      if (const std::optional<LinkId> lossy_link = get_lossy_link(*fault)) {
+        (*link_faults_)[*lossy_link].push_back(fault);
+      }
+    }
+  }
+  return link_faults_->get_value(link);
 }
 
 }  // namespace spray::metrics

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "analysis/metrics/keyed_table.hpp"
 #include "analysis/metrics/link_id.hpp"
 #include "base/topology.hpp"
 #include "scenario/scenario.hpp"
@@ -37,6 +38,8 @@ class FaultSelector {
 
   // Includes every fault that overlaps [`begin`, `time`], and some that start later.
   const FaultList& get_faults(Picoseconds begin, Picoseconds time);
+  // Those of get_faults whose get_lossy_link is `link`.
+  const FaultList& get_link_faults(Picoseconds begin, Picoseconds time, LinkId link);
 
   [[nodiscard]] std::uint32_t get_index(const Fault& fault) const {
     return static_cast<std::uint32_t>(&fault - faults_->data());
@@ -49,6 +52,7 @@ class FaultSelector {
   Picoseconds begin_ = kNever;
   Picoseconds horizon_{0};
   FaultList selection_;
+  std::optional<HashedTable<LinkId, FaultList>> link_faults_;  // Of `selection_`.
 };
 
 }  // namespace spray::metrics

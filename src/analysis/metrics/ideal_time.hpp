@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "analysis/metrics/leaf_context.hpp"
-#include "analysis/metrics/outgoing_sizes.hpp"
 #include "analysis/metrics/result_chunk.hpp"
 #include "analysis/metrics/step_bounds.hpp"
+#include "analysis/verdicts/outgoing_sizes.hpp"
 
 // The ideal time of a step and of its traffic blocks, as docs/outputs.md defines it.
 namespace spray::metrics {

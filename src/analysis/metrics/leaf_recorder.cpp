@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "analysis/metrics/counter_fields.hpp"
-#include "analysis/verdicts/path_outage.hpp"
 #include "sim/fabric/network.hpp"
 
 namespace spray::metrics {
@@ -42,15 +41,14 @@ LeafRecorder::LeafRecorder(const Scenario& scenario, const fabric::Network& netw
       chains_(context_, network),
       throughput_(context_),
       transfers_(context_),
-      recovery_(context_, bounds_cache.get_outgoing_sizes()),
-      pace_(context_),
+      failover_(context_, bounds_cache.get_outgoing_sizes()),
       incasts_(context_),
       evidence_(context_) {}
 
 void LeafRecorder::begin_step(std::uint32_t step, Picoseconds start_time) {
   chunk_.step = step;
   chunk_.start_time = start_time;
-  pace_.begin_step(step, start_time);
+  failover_.begin_step(start_time);
   for (std::size_t index = 0; index < progress_.size(); ++index) {
     progress_[index].is_incast_receiver = incasts_.is_receiver(context_.get_nics()[index]) ? 1 : 0;
   }
@@ -71,22 +69,20 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
   attach_evidence(chunk_.totals.last_writes);
   losses_ = {};
   chunk_.totals.evidence = evidence_.end_step();
-  pace_.end_step(chunk_.totals);
   transfers_.end_step(chunk_.transfer_times);
   incasts_.add_transfer_times(chunk_.transfer_times);
-  LateIncasts late_incasts = incasts_.end_step(chunk_.start_time, next_start_time, chunk_.totals);
+  incasts_.end_step(chunk_.totals);
 
   LeafRows rows{context_.leaf,
                 sampled_writes_.size(),
                 format_write_rows(sampled_writes_),
                 {},
                 chains_.end_step(),
-                std::exchange(competing_writes_, {}),
-                std::move(late_incasts)};
+                {}};
   sampled_writes_ = std::vector<WriteRecord>();
   for (std::uint32_t nic_index = 0; nic_index < progress_.size(); ++nic_index) {
     const NicProgress progress = std::exchange(progress_[nic_index], {});
-    recovery_.end_step(nic_index, next_start_time, progress.placed_size, chunk_);
+    failover_.close_slot(nic_index, progress.placed_size);
     throughput_.end_step(nic_index, next_start_time, progress.placed_size, chunk_, rows);
     if (progress.placed_size != 0) {
       chunk_.placed_size += progress.placed_size;
@@ -97,6 +93,7 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
       insert_top_element(chunk_.busiest_receivers, load, kBusiestReceiverCount, is_busier);
     }
   }
+  rows.receivers = failover_.end_step(next_start_time, chunk_);
   chunk_.rows.push_back(std::move(rows));
 
   ResultChunk chunk = std::exchange(chunk_, {});
@@ -126,11 +123,7 @@ void LeafRecorder::record_write(const WriteRecord& record) {
   if (incasts_.is_receiver(record.destination)) {
     incasts_.record_write(record);
   }
-  if (incasts_.is_competing(record)) {
-    competing_writes_.push_back({record.source, record.destination, record.traffic_block,
-                                 record.size, record.post_time, record.first_placement_time,
-                                 record.placement_time});
-  }
+  failover_.record_write(record);
   chains_.record_write(record);
   if (sampler_.is_sampled(record)) {
     if (sampled_writes_.empty()) {
@@ -152,14 +145,18 @@ void LeafRecorder::attribute_failed_write(const WriteRecord& record) {
     return;
   }
   // A timeout fails all open writes of its connection, also those that were posted while it ran.
-  WriteRecord exposure = record;
-  if (record.outcome == WriteOutcome::kTimeout) {
-    exposure.post_time =
-        std::min(record.post_time, record.completion_time - context_.scenario->transport.timeout);
+  const Picoseconds start_time =
+      record.outcome == WriteOutcome::kTimeout
+          ? std::min(record.post_time,
+                     record.completion_time - context_.scenario->transport.timeout)
+          : record.post_time;
+  FaultList faults;
+  for (const Fault* fault : fault_selector_.get_faults(chunk_.start_time, record.completion_time)) {
+    if (fault->start <= record.completion_time && fault->end > start_time &&
+        covers_connection(*fault, *context_.topology, record.source, record.destination)) {
+      faults.push_back(fault);
+    }
   }
-  const FaultList faults = select_write_faults(
-      *context_.topology, fault_selector_.get_faults(chunk_.start_time, record.completion_time),
-      exposure);
   if (faults.size() == 1) {
     ++chunk_.totals.faults[fault_selector_.get_index(*faults.front())].failed_writes;
   }
@@ -182,8 +179,8 @@ void LeafRecorder::record_path_event(NicId nic, const transport::PathEvent& even
       event.is_retired ? LinkTotals{.retirement_count = 1, .first_retirement_time = event.time}
                        : LinkTotals{.restoration_count = 1});
 
-  for (const Fault* fault : fault_selector_.get_faults(chunk_.start_time, event.time)) {
-    if (event.time >= fault->start && event.time < fault->end && get_lossy_link(*fault) == link) {
+  for (const Fault* fault : fault_selector_.get_link_faults(chunk_.start_time, event.time, link)) {
+    if (event.time >= fault->start && event.time < fault->end) {
       auto& verdicts =
           chunk_.totals.faults[fault_selector_.get_index(*fault)].senders[nic].verdicts;
       if (verdicts.size() < SenderExposure::kMaxVerdictCount) {
@@ -249,10 +246,12 @@ void LeafRecorder::record_fault_crossing(std::uint32_t fault_index, NicId source
 
 void LeafRecorder::advance_time(std::uint32_t nic_index, Picoseconds time) {
   NicProgress& progress = progress_[nic_index];
-  pace_.advance_time(nic_index, time);
+  const std::int64_t slot = time / kSlotDuration;
+  progress.is_recorded_by_write =
+      failover_.begin_slot(nic_index, slot, progress.placed_size) ? 1 : 0;
   progress.next_boundary =
       std::min(throughput_.advance_time(nic_index, time, progress.placed_size, chunk_),
-               recovery_.advance_time(nic_index, time, progress.placed_size, chunk_));
+               (slot + 1) * kSlotDuration);
 }
 
 void LeafRecorder::record_watched_placement(std::uint32_t nic_index,

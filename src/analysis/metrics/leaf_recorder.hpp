@@ -12,9 +12,8 @@
 #include "analysis/metrics/transfer_timer.hpp"
 #include "analysis/metrics/write_rows.hpp"
 #include "analysis/suspects/evidence_collector.hpp"
+#include "analysis/verdicts/failover_recorder.hpp"
 #include "analysis/verdicts/incast_tracker.hpp"
-#include "analysis/verdicts/pace_tracker.hpp"
-#include "analysis/verdicts/recovery_tracker.hpp"
 #include "transport/packet.hpp"
 #include "transport/work.hpp"
 
@@ -39,23 +38,12 @@ class LeafRecorder {
   // starts, or would start; no placement so far may be later.
   [[nodiscard]] ResultChunk end_step(Picoseconds next_start_time);
 
-  // Takes the windows, the transmissions and the drain samples.
-  [[nodiscard]] PaceTracker& get_pace_tracker() { return pace_; }
-  [[nodiscard]] const PaceTracker& get_pace_tracker() const { return pace_; }
   // Takes what the endpoints observe.
   [[nodiscard]] EvidenceCollector& get_evidence_collector() { return evidence_; }
 
-  // At the sender. Returns whether the receiver's leaf needs record_post_notice, because it cannot
-  // derive the post from the plan.
-  [[nodiscard]] bool record_post(std::uint32_t nic_index, const workload::PlannedWrite& write,
-                                 Picoseconds time) {
+  // At the sender.
+  void record_post(std::uint32_t nic_index, const workload::PlannedWrite& write, Picoseconds time) {
     transfers_.record_post(nic_index, write, time);
-    return pace_.record_post(nic_index, write, time);
-  }
-  // At the receiver, in time order and less than a round trip after the post.
-  void record_post_notice(std::uint32_t nic_index, std::uint32_t incoming_index, Picoseconds time) {
-    recovery_.record_post_notice(nic_index, incoming_index, time, chunk_.step);
-    pace_.record_post_notice(nic_index, incoming_index, time);
   }
   // Takes the sender's completion of its write `outgoing_index`.
   void record_completion(std::uint32_t nic_index, std::uint32_t outgoing_index, Picoseconds time) {
@@ -74,7 +62,10 @@ class LeafRecorder {
     if (progress.missing_count != 0 || progress.is_incast_receiver != 0) [[unlikely]] {
       record_watched_placement(nic_index, header, member_index, time);
     }
-    pace_.record_placement(nic_index, header.source, size + kHeaderSize);
+    if (progress.is_recorded_by_write != 0) {
+      // The immediate of a scenario's write is its incoming index.
+      failover_.record_placement(nic_index, header.data.immediate, size + kHeaderSize);
+    }
     progress.placed_size += size;
     progress.last_placement_time = time;
   }
@@ -87,8 +78,7 @@ class LeafRecorder {
   void prefetch_receiver(std::uint32_t nic_index) const {
     prefetch_line(&progress_[nic_index]);
     throughput_.prefetch_bin(nic_index);
-    recovery_.prefetch_receiver(nic_index);
-    pace_.prefetch_nic(nic_index);
+    failover_.prefetch_receiver(nic_index);
     evidence_.prefetch_nic(nic_index);
   }
   // The same for the placements of the stripe with `header`, once that has been loaded.
@@ -97,10 +87,6 @@ class LeafRecorder {
     if (progress_[nic_index].missing_count != 0) {
       losses_.prefetch_filter(header);
     }
-  }
-  // Takes the receiver's completion of its write `incoming_index`.
-  void record_delivery(std::uint32_t nic_index, std::uint32_t incoming_index) {
-    recovery_.record_delivery(nic_index, incoming_index);
   }
   // Takes, after its placement, the data packet that lets its receiver complete a write.
   void record_final_packet(const transport::PacketHeader& header, transport::Member member,
@@ -133,18 +119,19 @@ class LeafRecorder {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(chunk_, progress_, endpoints_, sampled_writes_, competing_writes_, first_posts_,
-            chains_, throughput_, transfers_, recovery_, pace_, incasts_, evidence_, losses_);
+    archive(chunk_, progress_, endpoints_, sampled_writes_, first_posts_, chains_, throughput_,
+            transfers_, failover_, incasts_, evidence_, losses_);
   }
 
  private:
   // All that a placement touches. The sizes and counts are those of the current step.
   struct alignas(32) NicProgress {
-    Picoseconds next_boundary{0};  // Of an output bin or a recovery slot.
+    Picoseconds next_boundary{0};  // Of an output bin or a slot.
     Picoseconds last_placement_time{0};
     std::uint64_t placed_size = 0;
-    std::uint32_t missing_count : 31 = 0;
+    std::uint32_t missing_count : 30 = 0;
     std::uint32_t is_incast_receiver : 1 = 0;
+    std::uint32_t is_recorded_by_write : 1 = 0;  // In the current slot.
     std::uint32_t trimmed_count = 0;
   };
 
@@ -168,13 +155,11 @@ class LeafRecorder {
   std::vector<NicProgress> progress_;
   std::vector<EndpointTotals> endpoints_;
   std::vector<WriteRecord> sampled_writes_;
-  std::vector<CompetingWrite> competing_writes_;
   FirstPostTable first_posts_;
   ChainRecorder chains_;
   ThroughputTracker throughput_;
   TransferTimer transfers_;
-  RecoveryTracker recovery_;
-  PaceTracker pace_;
+  FailoverRecorder failover_;
   IncastTracker incasts_;
   EvidenceCollector evidence_;
   LossTracker losses_;

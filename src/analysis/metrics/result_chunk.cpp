@@ -72,8 +72,11 @@ void SenderExposure::merge(const SenderExposure& other) {
 
 void Recovery::merge(const Recovery& other) {
   if (std::tie(other.duration, nic) > std::tie(duration, other.nic)) {
-    *this = other;
+    duration = other.duration;
+    nic = other.nic;
   }
+  update_maximum(certain_duration, other.certain_duration);
+  update_maximum(certain_end, other.certain_end);
 }
 
 void PaceScore::merge(const PaceScore& other) {
@@ -89,22 +92,28 @@ void DurationRatio::merge(const DurationRatio& other) {
   }
 }
 
+double IncastStep::get_severity() const {
+  return failed_count != 0 ? std::numeric_limits<double>::infinity()
+                           : std::max(tail.get_ratio() / kMaxTailRatio, stall.get_ratio());
+}
+
+bool IncastStep::is_worse_than(const IncastStep& other) const {
+  return std::tuple(is_broken(), get_severity(), other.start_time) >
+         std::tuple(other.is_broken(), other.get_severity(), start_time);
+}
+
 void IncastTotals::merge(const IncastTotals& other) {
   update_maximum(max_stall, other.max_stall);
-  worst_stall.merge(other.worst_stall);
-  worst_tail.merge(other.worst_tail);
-  inconclusive_stall.merge(other.inconclusive_stall);
-  inconclusive_tail.merge(other.inconclusive_tail);
-  excused_failure_count += other.excused_failure_count;
-  failure_count += other.failure_count;
+  if (other.worst_step.is_worse_than(worst_step)) {
+    worst_step = other.worst_step;
+  }
 }
 
 void FaultTotals::merge(const FaultTotals& other) {
   lost_packets += other.lost_packets;
   update_maximum(last_loss_time, other.last_loss_time);
   recovery.merge(other.recovery);
-  isolated_recovery.merge(other.isolated_recovery);
-  update_maximum(max_testable_recovery, other.max_testable_recovery);
+  pace.merge(other.pace);
   failed_writes += other.failed_writes;
   baseline_packets += other.baseline_packets;
   reuse_packets.resize(std::max(reuse_packets.size(), other.reuse_packets.size()));
@@ -136,7 +145,6 @@ void Totals::merge(Totals other) {
   transport_memory_size += other.transport_memory_size;
   blocks.merge(other.blocks);
   faults.merge(std::move(other.faults));
-  pace_scores.merge(other.pace_scores);
   incasts.merge(other.incasts);
   ports.merge(std::move(other.ports));
   links.merge(std::move(other.links));

@@ -14,7 +14,7 @@
 #include "analysis/metrics/link_id.hpp"
 #include "analysis/metrics/write_record.hpp"
 #include "analysis/suspects/path_evidence.hpp"
-#include "analysis/verdicts/competing_write.hpp"
+#include "analysis/verdicts/placement_series.hpp"
 
 // Mergeable results. Every value is an integer, and every merge is a sum, a minimum, a maximum or a
 // top-K under a total order, so the outcome does not depend on the partition or the merge order.
@@ -111,6 +111,9 @@ struct Counter {
 struct Recovery {
   Picoseconds duration = kUnset;  // kUnset if no window was judged.
   std::uint64_t nic = 0;
+  // As `duration`, without the windows that fail only against an estimate of their senders' offer.
+  Picoseconds certain_duration = kUnset;
+  Picoseconds certain_end = kUnset;  // What that would be if each of those windows had failed.
 
   void merge(const Recovery& other);
 };
@@ -121,6 +124,10 @@ struct PaceScore {
   Picoseconds start_time = kNever;
   Picoseconds end_time = kNever;
   std::uint64_t nic = 0;
+  std::uint64_t placed_size = 0;
+  // 1 if writes that were posted after the failure share the senders of `nic`, and it got the
+  // required part of an equal share of them.
+  std::uint64_t has_equal_share = 0;
 
   [[nodiscard]] bool is_judged() const { return start_time != kNever; }
   void merge(const PaceScore& other);
@@ -138,26 +145,6 @@ struct DurationRatio {
   void merge(const DurationRatio& other);
 };
 
-// What an incast block shows about promise 4. In a stall, a connection with posted bytes places
-// none.
-struct IncastTotals {
-  static constexpr int kMaxTailRatio = 3;
-  static constexpr double kStallPacketCount = 40;
-
-  Picoseconds max_stall = kUnset;
-  DurationRatio worst_stall;  // Over its limit. The index is the sender.
-  DurationRatio
-      worst_tail;  // The p99 completion time over that of equal shares. The index is the step.
-  // These two replace those for a step that exceeds a limit, but maybe only by other traffic.
-  DurationRatio inconclusive_stall;
-  DurationRatio inconclusive_tail;
-  // These count a connection once in each step.
-  std::uint64_t excused_failure_count = 0;  // With a failed write whose paths all had a fault.
-  std::uint64_t failure_count = 0;          // With any other failed write.
-
-  void merge(const IncastTotals& other);
-};
-
 struct FaultTotals {
   static constexpr Picoseconds kBaselineDuration = std::chrono::microseconds{40};
   static constexpr Picoseconds kReuseBin = std::chrono::microseconds{10};
@@ -166,10 +153,7 @@ struct FaultTotals {
   std::uint64_t lost_packets = 0;
   Picoseconds last_loss_time = kUnset;
   Recovery recovery;
-  // As `recovery`, but judged only until the next fault starts.
-  Recovery isolated_recovery;
-  // What `isolated_recovery` would be if every judged window had failed.
-  Picoseconds max_testable_recovery = kUnset;
+  PaceScore pace;
   std::uint64_t failed_writes = 0;  // That met no other fault.
   // Data packets on the target's links in the kBaselineDuration before the fault.
   std::uint64_t baseline_packets = 0;
@@ -181,8 +165,8 @@ struct FaultTotals {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(lost_packets, last_loss_time, recovery, isolated_recovery, max_testable_recovery,
-            failed_writes, baseline_packets, reuse_packets, senders);
+    archive(lost_packets, last_loss_time, recovery, pace, failed_writes, baseline_packets,
+            reuse_packets, senders);
   }
 };
 
@@ -213,6 +197,40 @@ struct IdealBound {
   std::uint32_t index = 0;  // A leaf index, or a NIC id (the sender, for a connection or a chain).
 
   void merge(const IdealBound& other);
+};
+
+// What an incast block shows about promise 4 in one step.
+struct IncastStep {
+  static constexpr int kMaxTailRatio = 3;
+
+  // Why a miss may not be the transport's.
+  enum class Obstacle : std::uint32_t { kNone, kFault, kOverlap, kOtherTraffic };
+
+  DurationRatio tail;   // The p99 completion time over that of equal shares. The index is the step.
+  DurationRatio stall;  // The worst over its limit. The index is the sender.
+  std::uint64_t failed_count = 0;
+  Picoseconds start_time = kNever;  // From here to the first post, the receiver has open writes.
+  Picoseconds last_post_time = kUnset;
+  Picoseconds end_time = kUnset;
+  Obstacle obstacle = Obstacle::kNone;
+  std::uint32_t fault_index = 0;  // With kFault.
+  IdealBound bottleneck;          // With kOtherTraffic: the time that this traffic needs there.
+
+  // Above 1 if a limit is exceeded.
+  [[nodiscard]] double get_severity() const;
+  [[nodiscard]] bool is_broken() const {
+    return get_severity() > 1.0 && obstacle == Obstacle::kNone;
+  }
+  // A broken promise is worse than any other miss.
+  [[nodiscard]] bool is_worse_than(const IncastStep& other) const;
+};
+
+// In a stall, a connection with posted bytes places none.
+struct IncastTotals {
+  Picoseconds max_stall = kUnset;
+  IncastStep worst_step;
+
+  void merge(const IncastTotals& other);
 };
 
 // A write, with the evidence about it that its receiver's leaf has.
@@ -246,7 +264,6 @@ struct Totals {
   std::uint64_t transport_memory_size = 0;
   KeyedTable<std::uint32_t, WriteTotals> blocks;
   KeyedTable<std::uint32_t, FaultTotals> faults;
-  KeyedTable<std::int64_t, PaceScore> pace_scores;  // By the failures' start, in picoseconds.
   KeyedTable<std::uint32_t, IncastTotals> incasts;  // By traffic block.
   KeyedTable<PortGroup, PortTotals> ports;
   HashedTable<LinkId, LinkTotals> links;
@@ -259,8 +276,8 @@ struct Totals {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(digest, counters, transport_memory_size, blocks, faults, pace_scores, incasts, ports,
-            links, evidence, loss_repair_times, longest_writes, last_writes);
+    archive(digest, counters, transport_memory_size, blocks, faults, incasts, ports, links,
+            evidence, loss_repair_times, longest_writes, last_writes);
   }
 };
 
@@ -317,39 +334,20 @@ struct TransferTime {
   }
 };
 
-// An incast that exceeds a limit for its receiver's ports in one step.
-struct LateIncast {
-  struct Stall {
-    Picoseconds start_time;
-    DurationRatio ratio;  // As IncastTotals::worst_stall.
-  };
-
-  std::vector<DurationRatio> ratios;  // Each write's completion time over its fair-share time.
-  std::vector<Stall> stalls;          // Each connection's worst, if it exceeds its limit.
-
-  template <typename Archive>
-  void visit_state(Archive& archive) {
-    archive(ratios, stalls);
-  }
-};
-
-using LateIncasts = KeyedTable<std::uint32_t, LateIncast>;  // By traffic block.
-
-// The CSV rows of one leaf, formatted by its owner, and its records for the critical path and P4.
+// The CSV rows of one leaf, formatted by its owner, and its records for the critical path and P3.
 struct LeafRows {
   std::uint32_t leaf = 0;
   std::uint64_t write_row_count = 0;
   std::string write_rows;
   std::string throughput_rows;
   std::vector<ChainRecord> chain_records;
-  std::vector<CompetingWrite> competing_writes;
-  LateIncasts late_incasts;
+  std::vector<ReceiverRecord> receivers;
   std::string open_throughput_rows{};  // Of the bins in ResultChunk::open_goodput.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(leaf, write_row_count, write_rows, throughput_rows, chain_records, competing_writes,
-            late_incasts, open_throughput_rows);
+    archive(leaf, write_row_count, write_rows, throughput_rows, chain_records, receivers,
+            open_throughput_rows);
   }
 };
 

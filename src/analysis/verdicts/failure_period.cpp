@@ -1,24 +1,20 @@
 #include "analysis/verdicts/failure_period.hpp"
 
 #include <algorithm>
-#include <iterator>
+#include <utility>
 
 namespace spray::metrics {
 
 // A NIC with one port has no path around its link, its leaf or its plane.
-bool has_other_path(const Fault& fault, const FabricConfig& fabric) {
-  if (fault.target == FaultTarget::kNic || fault.target == FaultTarget::kHost) {
+bool is_judged_failure(const Fault& fault, const FabricConfig& fabric) {
+  if ((fault.kind != FaultKind::kDown && fault.kind != FaultKind::kFlap) ||
+      fault.target == FaultTarget::kNic || fault.target == FaultTarget::kHost) {
     return false;
   }
   const bool is_in_fabric =
       fault.target == FaultTarget::kFabricLink || fault.target == FaultTarget::kSpine;
   return (fabric.nic_ports == NicPorts::kAllPlanes && fabric.plane_count > 1) ||
          (is_in_fabric && fabric.spine_count > 1);
-}
-
-bool is_judged_failure(const Fault& fault, const FabricConfig& fabric) {
-  return (fault.kind == FaultKind::kDown || fault.kind == FaultKind::kFlap) &&
-         has_other_path(fault, fabric);
 }
 
 bool covers_traffic(const Fault& fault, const Topology& topology, const workload::TrafficPlan& plan,
@@ -52,7 +48,7 @@ bool covers_traffic(const Fault& fault, const Topology& topology, const workload
   if (fault.target == FaultTarget::kFabricLink || fault.target == FaultTarget::kLeaf) {
     return covers_leaf_traffic(fault.leaf);
   }
-  // Each leaf asks in each step, and would otherwise scan the writes of all leaves.
+  // Each step asks, and would otherwise scan the writes of all leaves.
   if (fault.target == FaultTarget::kSpine && !plan.has_traffic_between_leaves(topology)) {
     return false;
   }
@@ -64,63 +60,30 @@ bool covers_traffic(const Fault& fault, const Topology& topology, const workload
   return false;
 }
 
-FailurePeriod find_failure_period(const FaultList& faults, const FabricConfig& fabric,
-                                  Picoseconds time) {
-  const auto next_fault = std::ranges::upper_bound(faults, time, {}, &Fault::start);
-  FailurePeriod period;
-  period.end = next_fault == faults.end() ? kNever : (*next_fault)->start;
-  Picoseconds last_end = time;
-  for (auto fault = std::make_reverse_iterator(next_fault);
-       fault != faults.rend() && (*fault)->start == next_fault[-1]->start; ++fault) {
-    if (is_judged_failure(**fault, fabric)) {
-      period.failures.push_back(*fault);
-      last_end = std::max(last_end, (*fault)->end);
-    }
-  }
-  if (last_end == time) {
-    period.failures.clear();
-  } else {
-    period.start = period.failures.front()->start;
-    period.end = std::min(period.end, last_end);
-  }
-  return period;
+bool has_complete_records(const workload::TrafficPlan& plan) {
+  constexpr double kMaxPacketCount = 1 << 27;
+  constexpr double kPacketsPerWrite = 64;  // The ratio of their memory in the records.
+  return plan.get_packet_count() + kPacketsPerWrite * static_cast<double>(plan.get_write_count()) <=
+         kMaxPacketCount;
 }
 
-JudgedSegment find_judged_segment(const FaultList& faults, const FabricConfig& fabric,
-                                  Picoseconds period_start, Picoseconds time,
-                                  const std::function<bool(const Fault&)>& has_traffic) {
-  const FailurePeriod period = find_failure_period(faults, fabric, time);
-  if (period.start != period_start) {
-    return {kNever, false};
-  }
-  JudgedSegment segment{period.end, true};
-  const auto add_boundary = [&](Picoseconds boundary) {
-    if (boundary > time) {
-      segment.end = std::min(segment.end, boundary);
-    }
-  };
-  const auto add_outage = [&](Picoseconds start) {
-    add_boundary(start);
-    add_boundary(start + kMaxRecoveryTime);
-    segment.is_judged = segment.is_judged && (time < start || time >= start + kMaxRecoveryTime);
-  };
-  add_outage(period_start);
-  for (const Fault* fault : faults) {
-    if (fault->start > time) {
-      break;
-    }
-    add_boundary(fault->end);
-    if (fault->kind == FaultKind::kFlap && fault->period - fault->down_time >= kMaxRecoveryTime &&
-        has_traffic(*fault)) {
-      const Picoseconds last_time = std::min(time, fault->end - Picoseconds{1});
-      const Picoseconds outage_start = last_time - (last_time - fault->start) % fault->period;
-      add_outage(outage_start);
-      if (outage_start + fault->period < fault->end) {
-        add_outage(outage_start + fault->period);
+std::vector<FailurePeriod> list_failure_periods(const FaultList& faults,
+                                                const FabricConfig& fabric) {
+  std::vector<FailurePeriod> periods;
+  for (auto fault = faults.begin(); fault != faults.end();) {
+    FailurePeriod period{{}, {}, (*fault)->start, kNever};
+    for (; fault != faults.end() && (*fault)->start == period.start; ++fault) {
+      period.faults.push_back(*fault);
+      if (is_judged_failure(**fault, fabric)) {
+        period.failures.push_back(*fault);
       }
     }
+    const FaultList& judged_faults = period.failures.empty() ? period.faults : period.failures;
+    period.end = std::min(std::ranges::max(judged_faults, {}, &Fault::end)->end,
+                          fault == faults.end() ? kNever : (*fault)->start);
+    periods.push_back(std::move(period));
   }
-  return segment;
+  return periods;
 }
 
 }  // namespace spray::metrics

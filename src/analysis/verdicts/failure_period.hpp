@@ -1,47 +1,39 @@
 #pragma once
 
-#include <functional>
+#include <cstdint>
+#include <vector>
 
 #include "analysis/metrics/fault_scope.hpp"
 #include "sim/workload/traffic_plan.hpp"
 
-// Which faults promise 3 covers, and when they are judged.
+// The limits of promise 3, which faults it covers, and when they are judged.
 namespace spray::metrics {
 
 inline constexpr Picoseconds kMaxRecoveryTime = std::chrono::microseconds{200};
+inline constexpr double kRequiredShare = 0.85;
+inline constexpr std::int64_t kWindowSlotCount = 20;
 
-// Whether every connection keeps a path if the target of `fault` fails.
-bool has_other_path(const Fault& fault, const FabricConfig& fabric);
-
-// Whether `fault` is a `down` or `flap` fault that has_other_path.
+// Whether `fault` is a `down` or `flap` fault after which every connection keeps a path.
 bool is_judged_failure(const Fault& fault, const FabricConfig& fabric);
 
 // Whether `fault` covers a path of any write of `step` whose planned start is before `max_start`.
 bool covers_traffic(const Fault& fault, const Topology& topology, const workload::TrafficPlan& plan,
                     std::uint32_t step, Picoseconds max_start = kNever);
 
-// The judged failures that start at one instant. They are judged together, until the last of them
-// ends or another fault starts.
+// Whether a step is small enough for a record of each write's placements, which the pace needs.
+bool has_complete_records(const workload::TrafficPlan& plan);
+
+// The faults that start at one instant. They are judged together, until another fault starts or
+// the last of `failures` ends; without any, the last of `faults`.
 struct FailurePeriod {
-  FaultList failures;
-  Picoseconds start = kNever;  // kNever if `failures` is empty.
-  Picoseconds end = kNever;    // Without failures: when the next fault starts.
-};
-
-// The period that holds `time`. `faults` is sorted by start time.
-FailurePeriod find_failure_period(const FaultList& faults, const FabricConfig& fabric,
-                                  Picoseconds time);
-
-// An interval in which no fault starts or ends, and no outage's kMaxRecoveryTime does.
-struct JudgedSegment {
+  FaultList faults;
+  FaultList failures;  // Those that are is_judged_failure.
+  Picoseconds start;
   Picoseconds end;
-  bool is_judged;
 };
 
-// The segment from `time` on, in the period that starts at `period_start`. The outages of a flap
-// count only if `has_traffic` returns true for it.
-JudgedSegment find_judged_segment(const FaultList& faults, const FabricConfig& fabric,
-                                  Picoseconds period_start, Picoseconds time,
-                                  const std::function<bool(const Fault&)>& has_traffic);
+// `faults` is sorted by start time. The periods are disjoint, and in time order.
+std::vector<FailurePeriod> list_failure_periods(const FaultList& faults,
+                                                const FabricConfig& fabric);
 
 }  // namespace spray::metrics

@@ -16,11 +16,6 @@ class IncastTracker {
   explicit IncastTracker(const LeafContext& context);
 
   [[nodiscard]] bool is_receiver(NicId nic) const { return receivers_.contains(nic); }
-  // Whether `write`, whose destination is on this leaf, is a CompetingWrite.
-  [[nodiscard]] bool is_competing(const WriteRecord& write) const {
-    return context_.scenario->traffic.size() > 1 && write.outcome == WriteOutcome::kOk &&
-           (!receivers_.empty() || context_.plan->is_incast_sender(write.source));
-  }
 
   // These take every first placement and every write whose destination is_receiver.
   void record_placement(const transport::PacketHeader& header, Picoseconds time);
@@ -30,7 +25,7 @@ class IncastTracker {
 
   // Adds how long each incast block had an open write. Call before end_step.
   void add_transfer_times(KeyedTable<std::uint32_t, TransferTime>& times) const;
-  LateIncasts end_step(Picoseconds start_time, Picoseconds next_start_time, Totals& totals);
+  void end_step(Totals& totals);
 
   template <typename Archive>
   void visit_state(Archive& archive) {

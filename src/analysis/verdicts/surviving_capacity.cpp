@@ -3,76 +3,71 @@
 #include <algorithm>
 #include <bit>
 
-namespace spray::metrics {
+#include "analysis/metrics/capacity.hpp"
 
-SurvivingCapacity::SurvivingCapacity(const LeafContext& context, const FaultList& faults,
-                                     Picoseconds time)
-    : topology_(context.topology), time_(time) {
+namespace spray::metrics {
+namespace {
+
+std::vector<Fault> replace_flaps(const FaultList& faults) {
+  std::vector<Fault> copies;
   for (const Fault* fault : faults) {
-    if (fault->start <= time && time < fault->end) {
-      active_faults_.push_back(*fault);
-    }
+    copies.emplace_back(*fault).kind =
+        fault->kind == FaultKind::kFlap ? FaultKind::kDown : fault->kind;
   }
-  const FabricConfig& fabric = topology_->get_config();
-  for (Fault& fault : active_faults_) {
-    fault.kind = fault.kind == FaultKind::kFlap ? FaultKind::kDown : fault.kind;
-    faults_.push_back(&fault);
-    if (fault.target == FaultTarget::kNicLink || fault.target == FaultTarget::kNic) {
-      faulty_nics_.push_back(fault.nic);
-    } else if (fault.target == FaultTarget::kHost) {
-      for (std::uint32_t index = 0; index < fabric.nics_per_host; ++index) {
-        faulty_nics_.push_back(fault.host * fabric.nics_per_host + index);
-      }
-    }
-  }
-  std::ranges::sort(faulty_nics_);
-  connections_.resize(std::size_t{topology_->get_leaf_count()} *
-                      (fabric.nic_ports == NicPorts::kOnePlane ? fabric.plane_count : 1));
+  return copies;
 }
 
-PlaneCapacities SurvivingCapacity::compute_capacities(ResourceKind kind,
-                                                      std::uint32_t index) const {
+}  // namespace
+
+SurvivingCapacity::SurvivingCapacity(const Topology& topology, const FaultList& faults)
+    : topology_(&topology),
+      faults_(replace_flaps(faults)),
+      index_(topology, select_faults(faults_, Picoseconds{0}, kNever)),
+      change_times_{Picoseconds{0}, kNever} {
+  for (const Fault& fault : faults_) {
+    change_times_.insert(change_times_.end(), {fault.start, fault.end});
+  }
+  std::ranges::sort(change_times_);
+}
+
+SurvivingCapacity::Epoch SurvivingCapacity::find_epoch(Picoseconds time) const {
+  const auto end = std::ranges::upper_bound(change_times_, time);
+  return {static_cast<std::uint32_t>(end - change_times_.begin()), end[-1], *end};
+}
+
+double SurvivingCapacity::compute_rate(const Epoch& epoch, ResourceKind kind, NicId nic,
+                                       PlaneMask excluded_planes) const {
   const bool is_nic = kind == ResourceKind::kNicOutbound || kind == ResourceKind::kNicInbound;
   const bool is_up = kind == ResourceKind::kNicOutbound || kind == ResourceKind::kLeafUplinks;
-  return (is_nic ? compute_port_capacities : compute_leaf_capacities)(
-      *topology_, faults_, index, is_up ? FaultDirection::kUp : FaultDirection::kDown, time_);
-}
-
-double SurvivingCapacity::compute_rate(ResourceKind kind, std::uint32_t index,
-                                       PlaneMask excluded_planes) const {
-  PlaneCapacities capacities = compute_capacities(kind, index);
+  PlaneCapacities capacities = (is_nic ? compute_port_capacities : compute_leaf_capacities)(
+      *topology_, index_.select_faults(nic, nic), is_nic ? nic : topology_->get_location(nic).leaf,
+      is_up ? FaultDirection::kUp : FaultDirection::kDown, epoch.start);
   for (; excluded_planes != 0; excluded_planes &= excluded_planes - 1) {
     capacities[std::countr_zero(excluded_planes)] = 0.0;
   }
   return sum_capacities(capacities) * topology_->get_config().link_rate.get_bytes_per_picosecond();
 }
 
-SurvivingCapacity::Connection SurvivingCapacity::get_connection(NicId source, NicId destination) {
-  if (std::ranges::binary_search(faulty_nics_, source) ||
-      std::ranges::binary_search(faulty_nics_, destination)) {
-    const auto [entry, is_new] =
-        faulty_connections_.try_emplace(std::uint64_t{source} << 32 | destination);
-    if (is_new) {
-      entry->second = compute_connection(source, destination);
-    }
-    return entry->second;
-  }
-  const std::size_t plane = std::countr_zero(topology_->get_location(destination).plane_mask);
-  Connection& connection =
-      connections_[plane * topology_->get_leaf_count() + topology_->get_location(source).leaf];
-  if (connection.rate < 0) {
-    connection = compute_connection(source, destination);
-  }
-  return connection;
+std::uint32_t SurvivingCapacity::get_nic_class(NicId nic) const {
+  const NicLocation& location = topology_->get_location(nic);
+  return index_.has_own_fault(nic)
+             ? ~nic
+             : location.leaf * kMaxPlaneCount + std::countr_zero(location.plane_mask);
 }
 
-SurvivingCapacity::Connection SurvivingCapacity::compute_connection(NicId source,
-                                                                    NicId destination) const {
-  const PlaneCapacities capacities =
-      compute_connection_capacities(*topology_, faults_, source, destination, time_);
-  return {static_cast<float>(sum_capacities(capacities) *
-                             topology_->get_config().link_rate.get_bytes_per_picosecond()),
-          find_dead_planes(capacities)};
+SurvivingCapacity::Connection SurvivingCapacity::get_connection(const Epoch& epoch, NicId source,
+                                                                NicId destination) {
+  const auto [entry, is_new] =
+      connections_.try_emplace({epoch.index, get_nic_class(source), get_nic_class(destination)});
+  if (is_new) {
+    const PlaneCapacities capacities = compute_connection_capacities(
+        *topology_, index_.select_faults(source, destination), source, destination, epoch.start);
+    entry->second = {
+        static_cast<float>(sum_capacities(capacities) *
+                           topology_->get_config().link_rate.get_bytes_per_picosecond()),
+        find_dead_planes(capacities) & topology_->get_location(destination).plane_mask};
+  }
+  return entry->second;
 }
 
 }  // namespace spray::metrics

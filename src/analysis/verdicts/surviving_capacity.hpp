@@ -1,47 +1,50 @@
 #pragma once
 
 #include <cstdint>
-#include <unordered_map>
 #include <vector>
 
-#include "analysis/metrics/capacity.hpp"
-#include "analysis/metrics/leaf_context.hpp"
 #include "analysis/metrics/result_chunk.hpp"
+#include "analysis/verdicts/fault_index.hpp"
 
 namespace spray::metrics {
 
-// The fabric's capacities at one instant, with every flapping link down. Rates are wire bytes per
-// picosecond. It only caches, and has no state to save.
+// The fabric's capacities under a list of faults, with a flapping link down throughout. Rates are
+// wire bytes per picosecond.
 class SurvivingCapacity {
  public:
-  struct Connection {
-    float rate = -1.0F;  // By compute_connection_capacities.
-    PlaneMask dead_planes = 0;
+  // A time in which no fault starts or ends.
+  struct Epoch {
+    std::uint32_t index = 0;
+    Picoseconds start{0};
+    Picoseconds end{0};
   };
 
-  SurvivingCapacity(const LeafContext& context, const FaultList& faults, Picoseconds time);
+  struct Connection {
+    float rate;  // By compute_connection_capacities.
+    PlaneMask dead_planes;
+  };
+
+  // `topology` must outlive the object.
+  SurvivingCapacity(const Topology& topology, const FaultList& faults);
   SurvivingCapacity(const SurvivingCapacity&) = delete;
   SurvivingCapacity& operator=(const SurvivingCapacity&) = delete;
 
-  // Of the ports of NIC `index`, or of the fabric links of leaf `index`.
-  [[nodiscard]] PlaneCapacities compute_capacities(ResourceKind kind, std::uint32_t index) const;
-  [[nodiscard]] double compute_rate(ResourceKind kind, std::uint32_t index,
-                                    PlaneMask excluded_planes = 0) const;
-
-  // `destination` must be on the context's leaf.
-  [[nodiscard]] Connection get_connection(NicId source, NicId destination);
+  [[nodiscard]] Epoch find_epoch(Picoseconds time) const;
+  // Of the ports of `nic`, or of the fabric links of its leaf.
+  [[nodiscard]] double compute_rate(const Epoch& epoch, ResourceKind kind, NicId nic,
+                                    PlaneMask excluded_planes) const;
+  [[nodiscard]] Connection get_connection(const Epoch& epoch, NicId source, NicId destination);
 
  private:
-  [[nodiscard]] Connection compute_connection(NicId source, NicId destination) const;
+  // Equal for two NICs that have the same capacities.
+  [[nodiscard]] std::uint32_t get_nic_class(NicId nic) const;
 
   const Topology* topology_;
-  Picoseconds time_;
-  std::vector<Fault> active_faults_;
-  FaultList faults_;                // Points into active_faults_.
-  std::vector<NicId> faulty_nics_;  // With a fault that their leaf's other NICs lack. Sorted.
-  // Between the other NICs, by the destination's first plane and the source's leaf.
-  std::vector<Connection> connections_;
-  std::unordered_map<std::uint64_t, Connection> faulty_connections_;  // By both NIC ids.
+  std::vector<Fault> faults_;
+  FaultIndex index_;                       // Points into `faults_`.
+  std::vector<Picoseconds> change_times_;  // Sorted, from 0 to kNever.
+  // By the epoch and the classes of the two NICs.
+  HashedTable<std::array<std::uint32_t, 3>, Connection> connections_;
 };
 
 }  // namespace spray::metrics

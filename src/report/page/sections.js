@@ -375,7 +375,6 @@ function showFaults() {
         ["Lost packets", (fault) => formatNumber(fault.lost_packets)],
         ["Recovery", (fault) => formatTime(fault.recovery_ns)],
         ["Worst NIC", (fault) => fault.worst_nic ?? ABSENT],
-        ["Until the next fault", (fault) => formatTime(fault.isolated_recovery_ns)],
         ["Lowest pace", (fault) => formatNumber(fault.pace?.score ?? null, 2)],
         ["In use again after", (fault) => formatTime(fault.reuse_ns)],
       ],

@@ -9,6 +9,7 @@
 #include "analysis/metrics/chain_recorder.hpp"
 #include "analysis/metrics/write_rows.hpp"
 #include "analysis/suspects/evidence_collector.hpp"
+#include "analysis/verdicts/failure_period.hpp"
 #include "scenario/block_dependencies.hpp"
 #include "scenario/limits.hpp"
 
@@ -49,7 +50,10 @@ constexpr double kThreadBytesPerPacket = 60.0;
 constexpr double kBytesPerRow = 200.0;          // Of writes.csv: the record, then its text.
 constexpr double kBytesPerWatchedBin = 60.0;    // Of throughput.csv, held for a step.
 constexpr double kBytesPerIncastWrite = 450.0;  // Its record, and the copies that judge it.
-constexpr double kBytesPerCompetingWrite = 1.5 * sizeof(metrics::CompetingWrite);
+// The records for P3 after a fault. Those for the pace include the replay at the step's end.
+constexpr double kRecoveryBytesPerPacket = 0.06;
+constexpr double kPaceBytesPerPacket = 1.0;
+constexpr double kPaceBytesPerWrite = 80.0;
 constexpr double kBytesPerLeafBin = 32.0;
 constexpr double kBytesPerTotalBin = 200.0;  // The report keeps those of five steps.
 // The results, and then their tree and text for summary.json.
@@ -241,21 +245,31 @@ double estimate_evidence_size(const Model& model, std::uint32_t leaf) {
 double estimate_incast_size(const Model& model, std::uint32_t leaf) {
   const workload::TrafficPlan& plan = model.environment.plan;
   double receiver_write_count = 0.0;
-  double leaf_write_count = 0.0;
-  double sender_write_count = 0.0;
   for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
     const bool is_receiver = std::ranges::any_of(plan.get_segments(nic), [&](const auto& segment) {
       const TrafficBlock& block = plan.get_config(segment.traffic_block);
       return block.pattern == TrafficPattern::kIncast && block.receiver == nic;
     });
     receiver_write_count += is_receiver ? plan.get_incoming_count(nic) : 0;
-    leaf_write_count += plan.get_incoming_count(nic);
-    sender_write_count += plan.is_incast_sender(nic) ? plan.get_outgoing_count(nic) : 0;
   }
-  const double competing_count =
-      sender_write_count + (receiver_write_count > 0.0 ? leaf_write_count : 0.0);
-  return kBytesPerIncastWrite * receiver_write_count +
-         (model.scenario.traffic.size() > 1 ? kBytesPerCompetingWrite * competing_count : 0.0);
+  return kBytesPerIncastWrite * receiver_write_count;
+}
+
+// Of the records that the P3 verdict keeps for a step.
+double estimate_failover_size(const Model& model, std::uint32_t leaf) {
+  const std::vector<Fault>& faults = model.scenario.get_judged_faults();
+  const workload::TrafficPlan& plan = model.environment.plan;
+  const workload::TrafficLoad load = plan.compute_incoming_load(model.topology.get_leaf_nics(leaf));
+  const auto write_count = static_cast<double>(load.write_count);
+  const bool has_pace =
+      metrics::has_complete_records(plan) && std::ranges::any_of(faults, [&](const Fault& fault) {
+        return metrics::is_judged_failure(fault, model.scenario.fabric);
+      });
+  return (faults.empty() ? 0.0
+                         : kRecoveryBytesPerPacket * load.packet_count +
+                               sizeof(metrics::WriteTimes) * write_count) +
+         (has_pace ? kPaceBytesPerPacket * load.packet_count + kPaceBytesPerWrite * write_count
+                   : 0.0);
 }
 
 // The output bins of one step in which `nic` places a packet.
@@ -365,8 +379,9 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
          nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
          static_cast<std::uint64_t>(
              kBytesPerPort * port_count + estimate_incast_size(model, leaf) +
-             estimate_short_stripe_size(model, leaf) + estimate_evidence_size(model, leaf) +
-             estimate_hardware_memory_size(model, leaf) + estimate_throughput_size(model, leaf) +
+             estimate_failover_size(model, leaf) + estimate_short_stripe_size(model, leaf) +
+             estimate_evidence_size(model, leaf) + estimate_hardware_memory_size(model, leaf) +
+             estimate_throughput_size(model, leaf) +
              estimate_bytes_per_packet(model, leaf) * estimate_window_packet_count(model, leaf));
 }
 

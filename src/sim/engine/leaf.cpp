@@ -136,18 +136,8 @@ void Leaf::finish_receiving(bool runs_window, Workspace& workspace) {
                               batch->messages.end());
   }
   workspace.message_batches.clear();
-  // Notices belong to the window after their posts, even if the leaf is saved before that runs.
-  if (const auto notice =
-          std::ranges::find(workspace.messages, nic::kPostNotice, &nic::LeafMessage::trigger_id);
-      notice != workspace.messages.end()) {
-    const Picoseconds start_time = (notice->time / window_duration_ + 1) * window_duration_;
-    recorder_.get_pace_tracker().begin_window(start_time, start_time + window_duration_);
-  }
   if (nics_.handle_messages(workspace.messages)) {
     nic_stage_.refresh_deadlines();
-  }
-  if (!runs_window) {
-    recorder_.get_pace_tracker().end_window();
   }
 }
 
@@ -161,7 +151,6 @@ void Leaf::start_step(std::uint32_t step, Picoseconds start_time) {
 // NICs of one leaf are only half a window apart, so the downlinks and the NICs run twice.
 void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults,
                       Workspace& workspace) {
-  recorder_.get_pace_tracker().begin_window(start_time, start_time + window_duration_);
   select_faults(faults, workspace);
   release_deferred_packets(workspace);
   fabric::StripeTable& stripes = links_.stripes;
@@ -241,7 +230,6 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   workspace.batch_builder.add_packets(workspace.delayed_packets, stripes);
   links_.mark_deferred_packets();
   record_fault_events();
-  recorder_.get_pace_tracker().end_window();
 }
 
 void Leaf::select_faults(const fabric::WindowFaults& faults, Workspace& workspace) {
@@ -352,8 +340,7 @@ RoundStatus Leaf::get_status() const {
           .last_completion_time = progress.last_completion_time,
           .open_count = progress.open_count,
           .blocked_count = progress.blocked_count,
-          .packets = links_.counts,
-          .drain_sample = recorder_.get_pace_tracker().get_drain_sample()};
+          .packets = links_.counts};
 }
 
 template <typename Archive>

@@ -44,10 +44,6 @@ class Leaf {
     return nics_.get_nic(nic_index);
   }
   void refresh_deadlines() { nic_stage_.refresh_deadlines(); }
-  // Also for a leaf that skips the next round.
-  void record_drain_sample(const metrics::DrainSample& sample) {
-    recorder_.get_pace_tracker().record_drain_sample(sample);
-  }
 
   // The data of the batches stays valid until the call after the next.
   [[nodiscard]] std::span<const Batch> emit_batches(Workspace& workspace);

@@ -70,7 +70,6 @@ void NicPrefetcher::list_stripes(const NicTask& task, const fabric::StripeTable&
       nic.prefetch_state(header);
       context.recorder->prefetch_placement(task.nic_index, header);
     }
-    context.recorder->get_pace_tracker().prefetch_windows(task.nic_index);
   });
   visit_task(4, [&](const NicTask& task, const nic::SimulatedNic& nic, StripeLists& lists) {
     nic.get_endpoint().prefetch_state(PrefetchLevel::kQueues, context.turn_count);

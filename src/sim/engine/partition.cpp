@@ -249,11 +249,6 @@ RoundStatus Partition::run_round(const RoundCommand& command,
       slot.status = slot.leaf->get_status();
     }
   }
-  if (command.drain_sample.time != Picoseconds{0}) {
-    for (Slot& slot : self.slots) {
-      slot.leaf->record_drain_sample(command.drain_sample);
-    }
-  }
   if (command.kind == RoundKind::kRunWindow) {
     self.prepare_window(command.time);
   } else if (command.kind == RoundKind::kEndStep) {

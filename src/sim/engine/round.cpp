@@ -14,7 +14,6 @@ void RoundStatus::merge(const RoundStatus& other) {
   open_count += other.open_count;
   blocked_count += other.blocked_count;
   packets.merge(other.packets);
-  drain_sample.merge(other.drain_sample);
 }
 
 }  // namespace spray::engine

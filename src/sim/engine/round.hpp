@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <span>
 
-#include "analysis/verdicts/drain_sample.hpp"
 #include "sim/fabric/packet.hpp"
 #include "sim/nic/leaf_message.hpp"
 
@@ -25,7 +24,6 @@ struct RoundCommand {
   RoundKind kind;
   std::uint32_t step;
   Picoseconds time;
-  metrics::DrainSample drain_sample{};  // Of the merged status of the previous round.
 };
 
 // The state of a set of leaves after a round. Trivially copyable, without padding. The default
@@ -37,7 +35,6 @@ struct RoundStatus {
   std::int64_t open_count = 0;  // Only the sum over all leaves is meaningful.
   std::int64_t blocked_count = 0;
   fabric::PacketCounts packets;
-  metrics::DrainSample drain_sample{};
 
   void merge(const RoundStatus& other);
 };

@@ -25,13 +25,12 @@ StepController::StepController(const Scenario& scenario)
 }
 
 RoundCommand StepController::plan_round(Picoseconds time_limit) {
-  RoundCommand command = select_round(time_limit);
+  const RoundCommand command = select_round(time_limit);
   if (command.time > kMaxClockTime &&
       (command.kind == RoundKind::kStartStep || command.kind == RoundKind::kRunWindow)) {
     throw RunError("step " + std::to_string(command.step) + " passes the clock's range of " +
                    std::to_string(kMaxClockTime.count()) + " days of simulated time");
   }
-  command.drain_sample = state_.status.drain_sample;
   return command;
 }
 

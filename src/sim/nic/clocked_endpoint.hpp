@@ -28,7 +28,6 @@ class ClockedEndpoint : private Endpoint {
   using Endpoint::get_counters;
   using Endpoint::get_member_labels;
   using Endpoint::get_memory_size;
-  using Endpoint::get_unacknowledged_count;
   using Endpoint::get_window;
   using Endpoint::has_completion;
   using Endpoint::has_path_event;

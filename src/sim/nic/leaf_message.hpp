@@ -11,8 +11,6 @@
 namespace spray::nic {
 
 inline constexpr std::uint32_t kNoIndex = UINT32_MAX;
-// The trigger id of the notice of a post. Its half has only `destination` and `incoming_index`.
-inline constexpr std::uint32_t kPostNotice = kNoTrigger - 1;
 
 // The sender's half of a write's record.
 struct SenderHalf {
@@ -30,8 +28,8 @@ struct SenderHalf {
   std::array<std::uint8_t, 1> padding{};
 };
 
-// Bookkeeping that moves between leaves beside the packets: a completed write's sender half, one
-// activation of a trigger, or the notice of a post. The transport never sees it.
+// Bookkeeping that moves between leaves beside the packets: a completed write's sender half, or
+// one activation of a trigger. The transport never sees it.
 struct LeafMessage {
   Picoseconds time{0};                    // Of the completion or the activation.
   std::uint32_t leaf = 0;                 // The addressee.

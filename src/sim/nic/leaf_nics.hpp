@@ -33,8 +33,6 @@ class BasicLeafNics {
     nics_.reserve(ids.size());
     for (const NicId id : ids) {
       nics_.emplace_back(*state_, recorder, id);
-      recorder.get_pace_tracker().attach_memory(get_nic_count() - 1,
-                                                nics_.back().get_memory().get_halves());
     }
   }
 
@@ -83,18 +81,10 @@ class BasicLeafNics {
       }
     }
     std::ranges::sort(events, {}, &LeafMessage::time);
-    bool has_activation = false;
     for (const LeafMessage& event : events) {
-      if (event.trigger_id == kPostNotice) {
-        recorder_->record_post_notice(
-            state_->environment->topology->get_location(event.half.destination).index,
-            event.half.incoming_index, event.time);
-      } else {
-        handle_activation(event);
-        has_activation = true;
-      }
+      handle_activation(event);
     }
-    return has_activation;
+    return !events.empty();
   }
 
   // Ends the blocked writes that were never released. Adds to the outbox.

@@ -216,14 +216,6 @@ void SendLedger::record_post(const PlannedWrite& write, std::optional<std::uint3
   }
 }
 
-void SendLedger::emit_post_notice(const PlannedWrite& write, Picoseconds now) {
-  leaf_->outbox.push_back(
-      {.time = now,
-       .leaf = leaf_->environment->topology->get_location(write.destination).leaf,
-       .trigger_id = kPostNotice,
-       .half = {.destination = write.destination, .incoming_index = write.incoming_index}});
-}
-
 void SendLedger::handle_send_completion(const transport::Completion& completion, Picoseconds now) {
   SPRAY_CHECK(completion.context < post_times_.size());
   const PlannedWrite write = get_write(static_cast<std::uint32_t>(completion.context));

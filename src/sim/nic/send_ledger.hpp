@@ -43,8 +43,6 @@ class SendLedger {
   // `incarnation` is the transport's, or empty if the host is crashed; the write then fails.
   void record_post(const workload::PlannedWrite& write, std::optional<std::uint32_t> incarnation,
                    Picoseconds now);
-  // Tells the destination's leaf, for measurement only, that `write` is posted.
-  void emit_post_notice(const workload::PlannedWrite& write, Picoseconds now);
 
   void handle_send_completion(const transport::Completion& completion, Picoseconds now);
   // Releases whatever waits for the delivery of this NIC's incoming write `incoming_index`.

@@ -163,13 +163,8 @@ class BasicSimulatedNic {
       if (!is_running) [[unlikely]] {
         return false;
       }
-      const std::uint64_t sent_count = endpoint_.get_counters().data_packets;
       const bool has_stripe =
           client_ == nullptr ? endpoint_.poll_stripe(now, stripe) : poll_shared_ports(now, stripe);
-      if (const std::uint64_t new_count = endpoint_.get_counters().data_packets - sent_count;
-          new_count != 0) {
-        record_first_transmission(stripe.header, static_cast<std::uint32_t>(new_count));
-      }
       drain_completions(now);
       drain_observations(now);
       if (has_stripe) {
@@ -280,15 +275,6 @@ class BasicSimulatedNic {
     return client_->poll_shared_ports(endpoint_, now, stripe);
   }
 
-  void record_first_transmission(const transport::PacketHeader& header,
-                                 std::uint32_t member_count) {
-    recorder_->get_pace_tracker().record_transmission(
-        index_, header.destination,
-        member_count * kHeaderSize + (member_count - 1) * get_mtu() +
-            transport::get_payload_size(header, member_count - 1, get_mtu()),
-        member_count);
-  }
-
   void start_endpoint(Picoseconds now) {
     if (memory_.get_region_size() != 0) {
       SPRAY_CHECK(endpoint_.register_region(environment_->host_schedule.get_memory_key(id_, now), 0,
@@ -336,9 +322,7 @@ class BasicSimulatedNic {
       if (host_state_ == workload::HostState::kCrashed) {
         ledger_.record_post(write, std::nullopt, now);
       } else {
-        if (recorder_->record_post(index_, write, now)) {
-          ledger_.emit_post_notice(write, now);
-        }
+        recorder_->record_post(index_, write, now);
         ledger_.record_post(write, endpoint_.post_write(ledger_.make_request(write, now), now),
                             now);
         drain_completions(now);
@@ -385,9 +369,6 @@ class BasicSimulatedNic {
         recorder_->get_evidence_collector().record_discarded_packet(
             header, member.plane, metrics::EvidenceKind::kDuplicate, now);
       }
-    } else {
-      recorder_->get_pace_tracker().record_acknowledgement(index_,
-                                                           endpoint_.get_unacknowledged_count());
     }
     drain_observations(now);
     drain_completions(now);
@@ -421,7 +402,6 @@ class BasicSimulatedNic {
       recorder_->record_completion(index_, static_cast<std::uint32_t>(completion->context), now);
     } else if (memory_.deliver_write(completion->immediate, completion->peer, completion->size,
                                      now)) {
-      recorder_->record_delivery(index_, completion->immediate);
       ledger_.handle_delivery(completion->immediate, now);
     }
   }

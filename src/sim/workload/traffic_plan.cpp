@@ -76,10 +76,6 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
   packet_count_ = compute_total_load().packet_count;
   for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
     write_count_ += get_outgoing_count(nic);
-    incast_senders_.push_back(std::ranges::any_of(get_segments(nic), [&](const Segment& segment) {
-      return get_config(segment.traffic_block).pattern == TrafficPattern::kIncast &&
-             segment.outgoing_end != segment.outgoing_begin;
-    }));
   }
   for (const Segment& segment : segments_) {
     if (get_config(segment.traffic_block).has_internal_dependencies()) {

@@ -125,7 +125,6 @@ class TrafficPlan {
     return block.has_internal_dependencies() || !block.predecessors.empty() ||
            !successors_[traffic_block].empty();
   }
-  [[nodiscard]] bool is_incast_sender(NicId nic) const { return incast_senders_[nic]; }
   // Whether any block has `after` or `window`.
   [[nodiscard]] bool has_block_progress() const { return has_block_progress_; }
 
@@ -187,7 +186,6 @@ class TrafficPlan {
   std::vector<std::vector<std::uint32_t>> successors_;  // By traffic block.
   std::vector<std::uint32_t> segment_offsets_;          // By NIC, into `segments_`.
   std::vector<Segment> segments_;
-  std::vector<bool> incast_senders_;  // By NIC.
 };
 
 }  // namespace spray::workload

@@ -1,4 +1,4 @@
-"""A run whose pace spray overrates. Usage: pace_miss_test.py PROGRAM"""
+"""The pace of a run whose CSV files do not give each write's progress. Usage: pace_test.py PROGRAM"""
 
 import json
 import sys
@@ -26,17 +26,14 @@ window = 1
 """
 
 
-class KnownIssuePaceTest(unittest.TestCase):
-    def setUp(self) -> None:
+class PaceTest(unittest.TestCase):
+    def test_score_of_a_pairwise_all_to_all_matches_the_outside_judge(self) -> None:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory())) / "run"
         run_scenario(sys.argv[1], PAIRWISE_SCENARIO, directory)
-        summary = json.loads((directory / "summary.json").read_text())
-        (expected_score,) = measure_pace(directory)
-        self.score_difference = summary["faults"][0]["pace"]["score"] - expected_score
-
-    @unittest.expectedFailure
-    def test_score_of_a_pairwise_all_to_all_matches_the_outside_judge(self) -> None:
-        self.assertLessEqual(abs(self.score_difference), MAX_SCORE_DIFFERENCE)
+        score = json.loads((directory / "summary.json").read_text())["faults"][0]["pace"]["score"]
+        (expected_score,) = measure_pace(directory, trace_program=sys.argv[1])
+        assert expected_score is not None
+        self.assertAlmostEqual(score, expected_score, delta=MAX_SCORE_DIFFERENCE)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-#include "analysis/metrics/outgoing_sizes.hpp"
+#include "analysis/verdicts/outgoing_sizes.hpp"
 
 namespace spray::metrics {
 
