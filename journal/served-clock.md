@@ -85,6 +85,9 @@ Wall seconds, three alternating runs at a load of 67 to 90:
 | 1 GiB in writes of 64 MiB | 1.94, 2.14, 4.14 | 2.14, 3.23, 3.80 |
 | Two all-reduces of 8 MiB, 16 processes | 1.07, 1.09, 2.10 | 1.67, 1.94, 2.81 |
 
+With four workers, at a load of 40 to 55, the round trips take 11.4 to 15.7 s against 6.9 (one run), and an all-reduce on 256 processes 23.9 to 24.7 s against 6.4.
+One further run of that all-reduce was cut off after about 29 s.
+
 Not tried: a blocked thread could scan and report by itself, which saves two of the wake-ups.
 
 ## Released behaviour that changed
