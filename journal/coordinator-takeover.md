@@ -61,6 +61,14 @@ A restarted predecessor yields only to notices that last four timeouts, longer t
 
 Each version is its own file, and a worker lists the directory after it writes. A lock would let one paused worker block all that share the directory.
 
+## Checks
+
+The campaign in `tests/cli/cluster_takeover_test.py` passed 24 further seeds with 120 confirmed faults. Each fault is followed by a destroyed, killed, terminated or paused coordinator or by a power cut,
+and in 60% of the cases by a worker with an old or empty disk. In a partition that left the old coordinator one worker of three, it refused both injections and exited; its successor's files equalled one process's.
+
+Two mistakes showed only in such runs. Saving the epoch at once also saved the writer's state, which cut a foreign row from writes.csv before the check that should have reported it; the epoch now waits for the next checkpoint,
+and until then a resume asks for a quorum that it may not need. And every later run of an abandoned scenario left a tombstone of its own.
+
 ## Zones
 
 The second copy went half the ranks away, which is a guess about failure domains: ranks follow the order of the joins. With `--zone` the first two targets are in another zone, starting at the

@@ -72,7 +72,7 @@ class TakeoverTestCase(SweepTestCase):
         self.assert_undisturbed_results(coordinator, 0, scenario="out/scenario.toml")
 
 
-class LostMachineTest(TakeoverTestCase):
+class SlowLostMachineTest(TakeoverTestCase):
     def test_the_faults_the_rows_and_the_checkpoint_come_from_the_workers(self) -> None:
         workers = self.start_joined_workers(2)
         coordinator = self.start_machine(0, 2)
@@ -87,8 +87,6 @@ class LostMachineTest(TakeoverTestCase):
         self.assertEqual([worker.wait_for_exit() for worker in workers], [0, 0])
         self.assertEqual(list(self.directory.glob("state*/*")), [])
 
-
-class SlowLostMachineTest(TakeoverTestCase):
     def test_steps_without_a_copy_are_recomputed(self) -> None:
         self.start_joined_workers(2)
         coordinator = self.start_machine(0, 2)
@@ -180,7 +178,7 @@ class SlowQuorumTest(TakeoverTestCase):
         self.inject_fault(0)
 
 
-class SlowFencingTest(TakeoverTestCase):
+class FencingTest(TakeoverTestCase):
     def test_a_paused_coordinator_stops_when_it_returns(self) -> None:
         self.start_joined_workers(2)
         old = self.start_machine(0, 2, SHORT_TIMEOUT, *ENDLESS_OPTIONS)
@@ -212,6 +210,8 @@ class SlowFencingTest(TakeoverTestCase):
         self.assertEqual(old.wait_for_exit(), 3)
         self.assertIn(FENCED, old.log)
 
+
+class SlowLostSweepTest(TakeoverTestCase):
     def test_a_sweep_continues_from_the_checkpoints_of_its_runs(self) -> None:
         traffic = 'traffic = [{pattern = "ring", size = "256MiB"}]'
         self.write_file("job.toml", f"fabric.hosts = 8\n{traffic}")

@@ -13,7 +13,8 @@
 namespace spray::cluster {
 namespace {
 
-constexpr int kConfirmationLimitInTimeouts = 3;
+// As long as a worker waits for its disk to write an image.
+constexpr int kConfirmationLimitInTimeouts = 10;
 
 // A worker notices the loss of its coordinator within two timeouts, and then sends no more notices.
 constexpr int kNoticeSeriesInTimeouts = 4;
