@@ -96,6 +96,8 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
   // An injected fault ends the judging of earlier ones, which the control could not know.
   const bool has_control =
       summary.control != nullptr && summary.control->faults.size() == faults.size();
+  const bool can_hold = metrics::has_complete_records(summary.plan) ||
+                        metrics::is_recovery_sufficient(summary.scenario);
   std::vector<FailureTests> failures;
   for (std::uint32_t index = 0; index < faults.size(); ++index) {
     const metrics::FaultTotals& totals = summary.results.totals.faults.get_value(index);
@@ -113,6 +115,7 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
     FailureTests tests{index, recovery, totals.pace,
                        has_control ? &summary.control->faults[index] : nullptr,
                        recovery.certain_end > metrics::kMaxRecoveryTime};
+    tests.is_recovery_tested = tests.is_recovery_tested && (can_hold || tests.fails_recovery());
     tests.has_other_fault = tests.fails_any() && has_other_fault(summary, faults[index]);
     failures.push_back(tests);
   }
@@ -175,10 +178,14 @@ std::string_view describe_equal_share(const FailureTests& tests) {
 }
 
 std::string_view describe_missing_pace(const RunSummary& summary) {
-  return metrics::has_complete_records(summary.plan)
-             ? ""
-             : " The step is too large for the pace test, so only receivers that were saturated "
-               "before a failure are judged.";
+  if (metrics::has_complete_records(summary.plan)) {
+    return "";
+  }
+  return metrics::is_recovery_sufficient(summary.scenario)
+             ? " The step is too large for the pace test, so only receivers that were saturated "
+               "before a failure are judged."
+             : " The step is too large for the pace test, which oversubscribed leaves and late or "
+               "dependent writes need: run a smaller fabric.";
 }
 
 std::string describe_untested_failures(std::span<const FailureTests> failures) {
@@ -260,9 +267,11 @@ PromiseResult judge_failover(const RunSummary& summary) {
   const std::string flap_text = describe_long_flap(summary);
   result.has_miss = worst.fails_any() || !flap_text.empty();
   if (result.verdict == Verdict::kNotTested) {
-    result.evidence =
-        "No write failed, but no failure had a window to judge after 200 us: the traffic or the "
-        "failure ended, or another fault started.";
+    result.evidence = worst.recovery.certain_end > metrics::kMaxRecoveryTime
+                          ? "No write failed." + describe_tests(worst)
+                          : "No write failed, but no failure had a window to judge after 200 us: "
+                            "the traffic or the "
+                            "failure ended, or another fault started.";
     result.evidence += describe_missing_pace(summary);
     return result;
   }

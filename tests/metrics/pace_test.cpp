@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "analysis/verdicts/backlog_table.hpp"
+#include "analysis/verdicts/failure_period.hpp"
 #include "analysis/verdicts/step_verdicts.hpp"
 #include "metrics/metrics_testing.hpp"
 
@@ -199,6 +200,28 @@ TEST(StepReplayTest, ASenderOwesItsPortsToItsLastOpenConnection) {
   };
   EXPECT_EQ(measure_recovery(6.0).duration, 0us);
   EXPECT_EQ(measure_recovery(5.9).certain_duration, 371us);
+}
+
+TEST(LargeStepTest, KeepsNoRecordOfEachWrite) {
+  for (const auto& [size, expected_count] : {std::pair("127MiB", 1), std::pair("129MiB", 0)}) {
+    const test::MeasuredScenario model(
+        std::string(test::kSmallRing).append(kPlaneFailure),
+        {"traffic.0.writes=1024", std::string("traffic.0.size=") + size});
+    LeafRecorder recorder = model.make_recorder(0);
+    recorder.record_placement(0, {}, 0, 4096, 400us);
+    EXPECT_EQ(recorder.end_step(300ms).rows.at(0).receivers.size(), expected_count) << size;
+  }
+}
+
+TEST(LargeStepTest, RecoveryTimeSufficesOnlyIfEveryReceiverCanBeSaturatedFromTheStart) {
+  const auto is_sufficient = [](const std::string& assignment) {
+    return is_recovery_sufficient(parse_scenario(test::kSmallRing, {assignment}));
+  };
+  EXPECT_TRUE(is_sufficient("traffic.0.jitter=200us"));
+  for (const char* assignment :
+       {"fabric.spines=1", "traffic.0.jitter=201us", "traffic.0.rounds=2"}) {
+    EXPECT_FALSE(is_sufficient(assignment)) << assignment;
+  }
 }
 
 TEST(PaceTest, GivesALaterOutageNewTimeOnlyAfterALongUpTime) {
