@@ -54,6 +54,20 @@ Wrong guess: the pace test covers the tail, so the recovery time can keep its lo
 
 The exact tests find misses that the old ones hid. An uneven all-to-all beside a dead link (seed 11) has a pace of 0.80, not 0.87; the outside judge has 0.77. Beside a dead leaf, such runs recover in 390 to 470 us, as their controls do, and need `--control` to be `held`.
 
+The failover script of that job passed only by the old estimate, and fails at that seed until the transport is fixed.
+
+### Large steps
+
+Wrong guess: the recovery time alone is good enough above the limit. A build with a limit of 0 judged the same 384 jobs as if they were large:
+
+| Rule | `held` | Of those, the outside judge has `broken` | Or `inconclusive` | `not_tested` |
+| --- | ---: | ---: | ---: | ---: |
+| The recovery time decides | 264 | 27 | 49 | 99 |
+| It gives `held` only without oversubscription, and without late or dependent writes | 117 | 1 | 1 | 246 |
+
+The rule was chosen on these jobs, and not checked on new ones. Its price is 112 `not_tested` that are rightly `held`, up from 39. The main job meets it, and is `held` at 256, 512 and 1,024 hosts.
+A pace score at any size needs each sender's backlog and a second pass over the leaves at the step's end; that was not built.
+
 ### Cost
 
 Samples of `perf` in the verdicts' own functions, in one run each on a loaded machine, where a packet took 270 to 380 ns. They omit the inlined hooks: three for each packet, stripe and ACK before, and now one test of a flag, or the log's append.
@@ -75,5 +89,11 @@ With 2,500 dead links, 5% of the run went to a scan of all faults for each retir
 The limits are those of a healthy fabric. Faults and other traffic can only make them harder, so a pass is `held` under any of them, which keeps the verdict of an incast beside a dead spine. Only a miss checks the preconditions.
 Other traffic is bounded from the plan and the blocks' ends, with no record of it. Comparing a resource's load with the receiver's would call a ratio of 3 to 6 `broken` beside an equal load, so that load is added to the fair-share time instead.
 
+In 400 random incasts, half of them beside a fault or other traffic, the new verdict never contradicts the old: 377 are `held` and 12 `broken` by both. Of the 11 that are now `not_tested`, 9 were `broken` and 2 `inconclusive`.
+
 Released behavior that changed: a miss under a fault that leaves a path, which was `held` or `broken`, is `not_tested`; so is one beside other traffic, or with `overlap`.
 The tests of such incasts now state their limits, which are the fair-share times and stall limits that the old model gave for each step.
+
+## Size
+
+2,900 lines, from 4,674; the aim was 2,300. The exact offer, the equal-share rule and the precondition for large steps each removed wrong verdicts, and together take about 250.
