@@ -1,4 +1,4 @@
-# Control packets filled a slow UDP port, and writes timed out
+# Control packets filled a slow UDP port, and writes timed out (fixed up to about 400 senders)
 
 - **Found by** independent tests of the clients: `udp-slow-bottleneck-incast-collapse`, `udp-policer-mtu-probe-collapse` and `udp-slow-peer-beside-fast-peer`.
 - **How it showed.** 64 senders wrote 16 KiB each through 10 Mbit/s with a queue of 256 KiB. 39 writes failed, and over 40 senders warned of an MTU black hole that did not exist.
@@ -35,4 +35,10 @@ A capture of 384 senders showed a congestion collapse: under 2% of the port carr
 | + neither of those before a stall of 32 such round trips, while the peer answers | 0 | 280 to 820 | ACKs, 23% |
 
 Both are multiples of a measured round trip, so a fast path without a queue behaves as before. The wrong guess was that the backoff would suffice: the probes took what it freed.
-The 128 senders now need 4.6 s in place of 8 to 9. The cost: on a long path an MTU black hole is found up to 32 round trips later, at most a timeout. Test: `network.SlowUdpCollapseTest`.
+The 128 senders now need 4.6 s in place of 8 to 9. The cost: on a long path an MTU black hole is found up to 32 round trips later, at most a timeout: 100 KB took 2.0 s over a round trip of 40 ms, 8.2 s over 200 ms and 10.0 s over 400 ms. Test: `network.SlowUdpCollapseTest`, which passed 7 of 7 runs.
+
+**Still open.** 512 senders have 186 failures in 1,024 writes, and 768 over 1,100 in 1,536: `network.SlowKnownIssueUdpBottleneckTest`. At the longest backoff of 1 s, queries and replies again take 60% of the port.
+A repeated query leaves on up to three planes and each has two replies, so one plane and one reply during the backoff is the next thing to try.
+
+A policer has no queue, so its round trips are short and cause no backoff. 48 senders behind 12 MB/s move 24 MiB in 8 s, against 12 s before. Neither version moves 64 MiB in 70 s: 6 million packets of 147 bytes on average take the tokens.
+That needs a backoff from the share of lost packets, which would pace a window below one packet.

@@ -234,7 +234,6 @@ class SlowFinalizeTest(MpiTestCase):
     """Rank 0 gets no acknowledgement until rank 1 has closed, or for most of the timeout."""
 
     def wait_for_query(self) -> None:
-        """A close before the sender's first query is a known issue, with a test of its own."""
         # The low bits of PacketHeader::kind, after the UDP header and the envelope. Probes (3)
         # replace the queries (2) in a long outage.
         self.hosts[1].add_filter_rule("meta l4proto udp @th,304,8 & 6 == 2 counter")

@@ -248,3 +248,11 @@ class SlowUdpCollapseTest(UdpBottleneckTestCase):
 
     def test_incast_through_a_slow_port(self) -> None:
         self.assertIn("; 0 failures;", self.output)
+
+
+class SlowKnownIssueUdpBottleneckTest(UdpBottleneckTestCase):
+    incast_arguments = ("768", "6")
+
+    @unittest.expectedFailure
+    def test_incast_through_a_slow_port(self) -> None:
+        self.assertIn("; 0 failures;", self.output)
