@@ -8,4 +8,5 @@
 - **Cost.** An incast that needs one repeat can take longer: 2.15 instead of 1.41 for 4 KiB at 400 Gbit/s and 128 KiB. In 136 seeds of `survey_incast.py`, none rose by more than 4%.
 - **Open.** The script's last case, 800 Gbit/s with 3 us links and 32 KiB, takes 5.0 instead of 9.0, so the script still fails. The cases without trimming have no NACK, and were not examined.
 - **Tests.** `ShortWriteIncastTest.TrimmedSendersDoNotRepeatTogetherIntoSmallBuffers`. Expected failure: `KnownIssueIncastTest.ShortWritesFinishInTimeIfTheBufferIsFarBelowTheBandwidthDelayProduct`.
+- **Since then** [slots](../short-writes.md) have taken that case to 2.6, and its test is an ordinary one.
 - **Later.** The phase spans the interval of the dropped packets, not of a full stripe. In 72 such incasts with trimming, the first step's mean ratio fell from 1.54 to 1.47. Test: `RateGrantTest.TrimmedLonePacketWaitsAtMostItsOwnInterval`.

@@ -32,7 +32,9 @@ struct alignas(64) PendingAck {
   MemberMask corrupt;
   std::uint8_t status : 4;
   std::uint8_t last_member : 4;  // Set once none is awaited.
-  std::uint8_t first_plane;      // Of the first member to arrive.
+  // The mean wire size of the packets, if trimmed ones may get a RetransmissionSlots slot; or 0.
+  std::uint16_t slot_packet_size;
+  std::uint8_t first_plane;  // Of the first member to arrive.
 
   // At most one call for each `member_index`.
   void add_arrival_offset(const Profile& profile, std::uint32_t member_index, Picoseconds now) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/units.hpp"
 #include "transport/compact_number.hpp"
@@ -101,6 +102,9 @@ struct DataFields {
 
 // PacketHeader::sequence of an ACK is the cumulative sequence: every earlier packet is placed.
 struct AckFields {
+  // This bit of `sender_count` says that the others are a slot delay instead. Only with grants.
+  static constexpr std::uint16_t kHasSlot = 0x8000;
+
   std::uint32_t stripe_sequence;
   std::uint16_t stripe_id;
   std::uint16_t sender_count;   // Connections with an incomplete write at the receiver.
@@ -118,6 +122,20 @@ struct AckFields {
   // With PathTraits::has_member_labels no link is retired, and `retired_links` holds
   // ArrivalOffsets.
   PathAdvertisement advertisement;
+
+  // The time from this ACK's arrival to the retransmission of `trimmed`.
+  void set_slot_delay(Picoseconds delay) {
+    sender_count =
+        kHasSlot |
+        CompactNumber::encode(std::chrono::duration<float, std::nano>(delay).count()).bits;
+  }
+  [[nodiscard]] std::optional<Picoseconds> get_slot_delay() const {
+    if ((sender_count & kHasSlot) == 0) {
+      return std::nullopt;
+    }
+    return std::chrono::nanoseconds{
+        CompactNumber{static_cast<std::uint16_t>(sender_count ^ kHasSlot)}.decode_integer()};
+  }
 };
 
 // PacketHeader::sequence of a query is that of the stripe.

@@ -273,7 +273,12 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   }
   senders_.remove_sender(connection->sender);
   if (connection->has_incomplete_write() && backlog.weight.bits > 1) {
-    senders_.add_sender(connection->sender, backlog.weight.decode(), get_priority(header));
+    const float size = backlog.weight.decode();
+    senders_.add_sender(connection->sender,
+                        header.kind == PacketKind::kData
+                            ? senders_.weigh_write(*nic.profile, connection->sender, header, size)
+                            : size,
+                        get_priority(header));
     if (connection->end_sequence == backlog.end_sequence) {
       // A query does not tell where its write begins.
       const std::uint32_t earlier_count =
@@ -325,8 +330,9 @@ void Receiver::restore_share(const Profile& profile, Connection& connection,
                              const PacketHeader& header) {
   if (connection.has_incomplete_write() && !senders_.has_many_senders(profile)) {
     senders_.remove_sender(connection.sender);
+    const auto size = static_cast<float>(count_bits(header.plane_mask) * profile.config.mtu);
     senders_.add_sender(connection.sender,
-                        static_cast<float>(count_bits(header.plane_mask) * profile.config.mtu),
+                        std::max(size, senders_.weigh_write(profile, connection.sender, header, 0)),
                         get_priority(header));
   }
 }
@@ -442,7 +448,7 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   header.ack = {.stripe_sequence = ack.sequence,
                 .stripe_id = ack.stripe_id,
                 .sender_count = static_cast<std::uint16_t>(
-                    std::clamp(senders_.get_sender_count(), 1U, 0xffffU)),
+                    std::clamp(senders_.get_sender_count(), 1U, AckFields::kHasSlot - 1U)),
                 .share_divisor = senders_.get_grant_divisor(nic, connection.sender),
                 .hold_time_ns = CompactNumber::encode(static_cast<float>(
                     std::chrono::duration_cast<std::chrono::nanoseconds>(hold_time).count())),
@@ -456,9 +462,24 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
                 .trim_share = encode_share(trim_share_),
                 .leaf_plane_count = static_cast<std::uint8_t>(nic.leaf_shares.plane_count),
                 .advertisement = health.get_advertisement(nic)};
+  // Slots assume that the ports are otherwise idle.
+  if (ack.slot_packet_size != 0 && !senders_.has_long_write()) [[unlikely]] {
+    reserve_retransmission_slot(nic, ack, header.ack, now);
+  }
   insert_arrival_offsets(*nic.profile, header, std::bit_cast<ArrivalOffsets>(ack.arrival_offsets));
   header.ack.advertisement.retired_planes |=
       port_weights_.take_skipped_planes(health.get_receive_planes(nic));
+}
+
+void Receiver::reserve_retransmission_slot(const NicContext& nic, const PendingAck& ack,
+                                           AckFields& fields, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  if (const std::optional<Picoseconds> delay = retransmission_slots_.reserve_slot(
+          profile, static_cast<float>(ack.slot_packet_size * count_bits(ack.trimmed)),
+          senders_.get_capacity_share(nic) * profile.byte_rate, now)) {
+    const bool is_same_leaf = profile.get_location(ack.source).leaf == nic.location.leaf;
+    fields.set_slot_delay(*delay + profile.round_trip - profile.get_base_round_trip(is_same_leaf));
+  }
 }
 
 // Each of many senders has its next ACK many round trips later. Until then it would send into a

@@ -5,7 +5,7 @@
 #include "base/flat_map.hpp"
 #include "transport/ack_coalescer.hpp"
 #include "transport/congestion/rate_granter.hpp"
-#include "transport/nic_context.hpp"
+#include "transport/congestion/retransmission_slots.hpp"
 #include "transport/path/path_health.hpp"
 #include "transport/path/port_weights.hpp"
 #include "transport/prefetch_level.hpp"
@@ -99,7 +99,7 @@ class Receiver {
     archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
             next_expiry_time_, trim_share_, mark_share_, next_ack_plane_, announced_planes_,
             announcement_slot_, next_announcement_time_, reduced_senders_, port_weights_);
-    archive(rejections_, started_writes_, boot_count_, slots_);
+    archive(rejections_, started_writes_, boot_count_, slots_, retransmission_slots_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
   }
@@ -175,6 +175,8 @@ class Receiver {
   void record_congestion(const NicContext& nic, const PathHealth& health,
                          std::uint32_t packet_count, std::uint32_t trimmed_count,
                          std::uint32_t marked_count, Picoseconds now);
+  [[gnu::noinline]] void reserve_retransmission_slot(const NicContext& nic, const PendingAck& ack,
+                                                     AckFields& fields, Picoseconds now);
   void send_ack(NicContext& nic, const PathHealth& health, const PendingAck& ack,
                 std::uint32_t member_count, Picoseconds now);
   [[gnu::noinline]] void queue_announcement(NicContext& nic, const PathHealth& health,
@@ -191,6 +193,7 @@ class Receiver {
   Picoseconds extra_ack_delay_{0};  // Follows the skew between the planes.
   RateGranter senders_;
   SlotArbiter slots_;
+  RetransmissionSlots retransmission_slots_;
   Picoseconds next_expiry_time_{0};
   std::uint32_t next_ack_plane_ = 0;
   float trim_share_ = 0;  // Moving averages over the packets of all senders.
@@ -265,6 +268,8 @@ class Receiver {
     }
     if ((member.marks & PacketMarks::kTrimmedAtLastHop) != 0) {
       ack->flags |= HeaderFlags::kTrimmedAtLastHop;
+      ack->slot_packet_size = RetransmissionSlots::get_packet_size(*nic.profile, header.data,
+                                                                   senders_.get_sender_count());
     }
   } else if ((member.marks & PacketMarks::kCorruptPayload) != 0) [[unlikely]] {
     ack->corrupt |= member_bit;

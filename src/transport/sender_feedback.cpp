@@ -130,6 +130,12 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
       .sender_count = ack.sender_count,
       .grant_divisor = ack.share_divisor,
       .trim_share = decode_share(ack.trim_share)};
+  // A connection with new data left has a grant that paces both.
+  if (const std::optional<Picoseconds> delay = ack.get_slot_delay();
+      delay && profile.grants_rates && !connection.writes.has_unsent_packets()) [[unlikely]] {
+    recovery_.set_slot_time(stripe_id, now + *delay);
+    scheduler_.shorten_wait(stripe.connection_index, now + *delay);
+  }
   handle_congestion(nic, stripe.connection_index, feedback, now);
   if (connection.is_uplink_paced) {
     balance_uplinks(nic, health, stripe, header, {arrived, trimmed, corrupt},

@@ -24,6 +24,14 @@ bool follows_fault(const SentStripe* lost_stripe) {
   return lost_stripe != nullptr && !lost_stripe->has_congestion;
 }
 
+// The slot that the receiver has reserved for `lost_stripe`, which may be null, replaces its grant.
+void apply_slot(const SentStripe* lost_stripe, SendLimit& limit) {
+  if (lost_stripe != nullptr && lost_stripe->slot_age.bits != 0 && limit.packet_count != 0) {
+    limit = {kMaxStripeSize,
+             lost_stripe->send_time + convert_to_duration(lost_stripe->slot_age.decode())};
+  }
+}
+
 // At most `max_count` of `planes`.
 PlaneMask take_planes(SendConnection& connection, PlaneMask planes, std::uint32_t max_count) {
   return count_bits(planes) <= max_count
@@ -252,8 +260,9 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   SentStripe* lost_stripe =
       connection.flight.has_lost_packets() ? recovery_.find_lost_stripe(connection) : nullptr;
 
-  const SendLimit limit = get_limit(profile, connection_index,
-                                    count_window_packets(nic, health, connection), opportunity.now);
+  SendLimit limit = get_limit(profile, connection_index,
+                              count_window_packets(nic, health, connection), opportunity.now);
+  apply_slot(lost_stripe, limit);
   const bool is_paced = connection.is_uplink_paced;
   const std::uint32_t max_count =
       std::min(count_next_packets(profile, connection, writes_, lost_stripe), limit.packet_count);

@@ -251,8 +251,7 @@ traffic = [{ pattern = "incast", senders = 8, size = 4096, writes = 64, overlap 
         )
 
 
-class KnownIssueTinyWriteTest(IncastTestCase):
-    @unittest.expectedFailure
+class TinyWriteTest(IncastTestCase):
     def test_window_holds_more_short_packets_than_full_ones(self) -> None:
         self.assert_promise_holds(
             """fabric = { hosts = 2, nics_per_host = 1, nics_per_leaf = 1 }

@@ -180,12 +180,10 @@ TEST(ShortWriteIncastTest, TrimmedSendersDoNotRepeatTogetherIntoSmallBuffers) {
       {"traffic.0.size=4KiB", "fabric.link_rate=400Gbps", "fabric.port_buffer=32KiB"}, 13'600ns);
 }
 
-TEST(KnownIssueIncastTest, ShortWritesFinishInTimeIfTheBufferIsFarBelowTheBandwidthDelayProduct) {
-  EXPECT_NONFATAL_FAILURE(
-      expect_bounded_steps({"traffic.0.size=8KiB", "fabric.link_rate=800Gbps",
-                            "fabric.link_delay=3us", "fabric.port_buffer=32KiB"},
-                           29'500ns),
-      "fair_time");
+TEST(ShortWriteIncastTest, ShortWritesFinishInTimeIfTheBufferIsFarBelowTheBandwidthDelayProduct) {
+  expect_bounded_steps({"traffic.0.size=8KiB", "fabric.link_rate=800Gbps", "fabric.link_delay=3us",
+                        "fabric.port_buffer=32KiB"},
+                       29'500ns);
 }
 
 TEST(DeepBufferIncastTest, DeadPlaneIsNotTakenForAnOverload) {

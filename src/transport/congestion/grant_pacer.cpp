@@ -104,13 +104,12 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
   if (has_overrun || has_lost_stripe) [[unlikely]] {
     draw_send_time(nic, has_lost_stripe ? feedback.dropped_count : kMaxStripeSize,
                    feedback.packet_size, now);
-    // An immediate repeat would meet the end of the same burst, which lasts over a round trip.
-    pause_after_overload(profile, feedback, 0.3F, now);
     return has_lost_stripe;
   }
   // The grants alone would keep the queue full that this connection's burst has filled.
-  if (exceeds_grant) {
-    pause_after_overload(profile, feedback, 0.5F, now);
+  if (exceeds_grant && feedback.dropped_count != 0 && feedback.trim_share >= kOverloadTrimShare) {
+    next_send_time_ =
+        std::max(next_send_time_, now + std::min(profile.drain_time, profile.round_trip) / 2);
   }
   if (next_send_time_ <= now) {
     return false;
@@ -127,17 +126,6 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
   }
   next_send_time_ = now + convert_to_wait(profile, wait);
   return 8 * ratio < 7;
-}
-
-// If `feedback` has a drop at an overloaded receiver, the next stripe waits for at least `part` of
-// the drain time, or of the round trip if that is shorter.
-void GrantPacer::pause_after_overload(const Profile& profile, const CongestionFeedback& feedback,
-                                      float part, Picoseconds now) {
-  if (feedback.dropped_count != 0 && feedback.trim_share >= kOverloadTrimShare) {
-    const float duration =
-        part * convert_to_float(std::min(profile.drain_time, profile.round_trip));
-    next_send_time_ = std::max(next_send_time_, now + convert_to_duration(duration));
-  }
 }
 
 // The next stripe, of at most `max_count` packets of `packet_size` wire bytes, waits for a random

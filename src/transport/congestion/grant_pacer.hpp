@@ -43,8 +43,6 @@ class GrantPacer {
   }
 
  private:
-  void pause_after_overload(const Profile& profile, const CongestionFeedback& feedback, float part,
-                            Picoseconds now);
   void draw_send_time(NicContext& nic, std::uint32_t max_count, float packet_size, Picoseconds now);
   static std::uint64_t convert_to_tick(Picoseconds time) {
     return static_cast<std::uint64_t>(time.count()) >> 16;

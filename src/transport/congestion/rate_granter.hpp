@@ -26,6 +26,26 @@ class RateGranter {
     std::uint32_t dropped_count;
   };
 
+  // The size by which to weigh a sender that has advertised `size` (or 0) in the stripe `header`.
+  // The minimum share alone would leave 3/8 of the ports to a few long writes, however many short
+  // ones wait behind their queue.
+  [[nodiscard]] float weigh_write(const Profile& profile, const Entry& entry,
+                                  const PacketHeader& header, float size) {
+    constexpr float kMaxShortBdpShare = 0.125F;
+    constexpr float kMinShortWeight = 0.25F;  // Of a long write's.
+    if (entry.is_remote || (header.data.weight_bits & 1U) != 0) {
+      return size;
+    }
+    const bool is_short = static_cast<float>(header.data.write_size) <=
+                          kMaxShortBdpShare * profile.bandwidth_delay_product *
+                              static_cast<float>(profile.config.mtu);
+    if (!is_short) {
+      long_write_size_ = size > 0 ? size : long_write_size_;
+      return size;
+    }
+    long_write_size_ = get_sender_count() == 0 ? 0 : long_write_size_;
+    return std::max(size, kMinShortWeight * long_write_size_);
+  }
   // Requires that `entry` is not active.
   void add_sender(Entry& entry, float size, Priority priority);
   // The last write of the active `entry` has `packet_count` packets. If it is short, the others
@@ -38,6 +58,8 @@ class RateGranter {
     return static_cast<float>(get_sender_count() * profile.stripe_size) >=
            profile.bandwidth_delay_product;
   }
+  // Whether one has arrived since there was last no sender.
+  [[nodiscard]] bool has_long_write() const { return long_write_size_ != 0; }
   [[nodiscard]] bool has_high_priority() const { return shares_.has_high_priority(); }
 
   // The first member of the data stripe `header` has arrived. Its members have `packet_size` bytes.
@@ -49,6 +71,8 @@ class RateGranter {
   void record_outcomes(const NicContext& nic, PlaneMask usable_planes, const Outcomes& outcomes,
                        Picoseconds now);
 
+  // Of the line rate.
+  [[nodiscard]] float get_capacity_share(const NicContext& nic) const;
   // The line rate over the rate at which `entry` may send.
   [[nodiscard]] CompactNumber get_grant_divisor(const NicContext& nic, const Entry& entry) const;
 
@@ -62,8 +86,6 @@ class RateGranter {
                static_cast<float>(std::max(get_sender_count(), 1U)) <=
            ShareTable::kMinEqualShare * profile.bandwidth_delay_product;
   }
-  // Of the line rate.
-  [[nodiscard]] float get_capacity_share(const NicContext& nic) const;
 
   // Of the senders' sizes, those behind oversubscribed links.
   [[nodiscard]] float get_remote_share() const {
@@ -75,7 +97,8 @@ class RateGranter {
   Picoseconds last_arrival_time_ = -kNever / 2;
   std::uint64_t remote_weight_ = 0;
   DeliveryPlanes remote_planes_;
-  float port_share_ = 1;  // Of the ports, those that work.
+  float long_write_size_ = 0;  // The latest that a long write has advertised.
+  float port_share_ = 1;       // Of the ports, those that work.
 };
 
 }  // namespace spray::transport

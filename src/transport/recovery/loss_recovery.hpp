@@ -85,6 +85,10 @@ class LossRecovery {
     unacknowledged_count_ += count_bits(stripe.outstanding);
     return stripes_.add_stripe(stripe);
   }
+  void set_slot_time(std::uint32_t stripe_id, Picoseconds time) {
+    SentStripe& stripe = stripes_[stripe_id];
+    stripe.slot_age = CompactNumber::encode(static_cast<float>((time - stripe.send_time).count()));
+  }
   void set_shared_plane(std::uint32_t stripe_id, std::uint32_t plane) {
     stripes_[stripe_id].has_shared_plane = true;
     stripes_[stripe_id].shared_plane = static_cast<std::uint8_t>(plane);

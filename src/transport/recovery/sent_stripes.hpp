@@ -23,6 +23,8 @@ struct alignas(64) SentStripe {
   std::uint16_t label = 0;
   std::uint16_t generation = 0;
   CompactNumber packet_size{};  // The mean of its write, on the wire.
+  CompactNumber
+      slot_age{};  // Picoseconds after `send_time` at which `lost` is due; 0 bits if unset.
   MemberMask outstanding = 0;
   MemberMask lost = 0;       // Waiting for retransmission.
   MemberMask suspected = 0;  // Declared lost before the loss timeout; they may still arrive.
