@@ -44,6 +44,7 @@ class Scheduler {
   }
   void clear_backlog(std::uint32_t index) {
     set_backlog(entries_[index], 0);
+    entries_[index].has_short_write = false;
     shares_.remove(entries_[index].share);
   }
 
@@ -93,7 +94,8 @@ class Scheduler {
     constexpr std::int64_t kRampRoundTripCount = 64;
     const Picoseconds age = time_since_post_ + profile.round_trip;
     const Picoseconds ramp_time = kRampRoundTripCount * profile.round_trip;
-    const CompactNumber size = entries_[index].posted_size;
+    const Entry& entry = entries_[index];
+    const CompactNumber size = goes_first(entry) ? entry.share.size : entry.posted_size;
     if (age >= ramp_time || collective_.start_time != 0) {
       return size;
     }
@@ -156,7 +158,8 @@ class Scheduler {
     CompactNumber posted_size{};
     CompactNumber packet_size{};  // The mean of the latest turn, on the wire.
     [[no_unique_address]] ShareTable::Entry share;
-    State state = State::kIdle;
+    State state : 2 = State::kIdle;
+    bool has_short_write : 1 = false;  // Its latest write without a hint, while it has a backlog.
   };
 
   // The all-to-all whose writes are being posted.
@@ -166,8 +169,10 @@ class Scheduler {
     std::uint32_t unposted_count = 0;
     std::uint32_t posting_turn_count = 0;  // Of all connections, while `unposted_count` was not 0.
     float interval = 0;      // The longest of its connections: the virtual time of a round.
+    float size_sum = 0;      // Of its writes.
     float max_size_sum = 0;  // Of all connections, at a post since `start_time`.
     bool is_paced = false;  // By oversubscribed uplinks, where a steady rate needs the exact order.
+    bool is_long = false;   // It lasts many round trips, and is not paced.
     bool is_first = false;  // Since the NIC was idle. Only that one defers heavier connections.
   };
 
@@ -176,6 +181,11 @@ class Scheduler {
     entry.backlog = backlog;
   }
   [[nodiscard]] float compute_kept_size(const Entry& entry, float wire_size, bool has_hint) const;
+  // An all-to-all ends with its last byte, so it loses nothing if a much shorter write goes first.
+  // A ring beside it would otherwise take one round while the all-to-all lasts.
+  [[nodiscard]] bool goes_first(const Entry& entry) const {
+    return entry.has_short_write && collective_.is_long && collective_.size_sum > 4 * entry.backlog;
+  }
   void update_share(Entry& entry);
   [[nodiscard]] bool is_deferred(const Entry& entry) const;
   [[gnu::noinline]] void resume_deferred_connections(std::uint32_t peer_count);
