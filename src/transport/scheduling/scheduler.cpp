@@ -6,9 +6,6 @@
 namespace spray::transport {
 namespace {
 
-// The round trip is a small part of the time of a longer write.
-constexpr float kMaxShortBdpCount = 8;
-
 std::uint64_t convert_to_key(float interval) {
   return static_cast<std::uint64_t>(static_cast<std::int64_t>(interval));
 }
@@ -61,21 +58,10 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
                              : std::min(entry.posted_size.decode(), unacknowledged_size);
   entry.posted_size = CompactNumber::encode(
       std::min(std::max({entry.backlog, min_size, kept_size}), profile.max_weight));
-  const float max_short_size =
-      kMaxShortBdpCount * profile.byte_rate * convert_to_float(profile.round_trip);
-  if (hint.group_size != 0) {
-    collective_.size_sum += wire_size;
-    collective_.is_long = !profile.paces_uplinks && collective_.size_sum > max_short_size;
-  } else {
-    entry.has_short_write = wire_size <= max_short_size;
-  }
   const float earlier_weight =
       entry.state == State::kQueued ? entry.share.size.decode() : shares_.get_size_sum();
   const bool was_high_priority = entry.share.is_high_priority;
   shares_.set_size(entry.share, entry.posted_size.decode(), priority, collective_.unposted_count);
-  if (goes_first(entry)) {
-    update_share(entry);
-  }
   has_stale_keys_ =
       has_stale_keys_ ||
       (shares_.get_count() > 1 && entry.share.size.decode() >= 2 * earlier_weight) ||
@@ -200,9 +186,7 @@ std::uint32_t Scheduler::remove_first(State state) {
 // order.
 void Scheduler::update_share(Entry& entry) {
   float size = entry.posted_size.decode();
-  if (goes_first(entry)) {
-    size = std::max(size, 2 * collective_.size_sum);
-  } else if (collective_.start_time == 0) {
+  if (collective_.start_time == 0) {
     size = std::min(size, 3 * entry.backlog);
   } else if (!collective_.is_paced && collective_.unposted_count == 0) {
     // The sizes leave the sum in the last round, but its turns are as dense as those of any other.

@@ -44,7 +44,6 @@ class Scheduler {
   }
   void clear_backlog(std::uint32_t index) {
     set_backlog(entries_[index], 0);
-    entries_[index].has_short_write = false;
     shares_.remove(entries_[index].share);
   }
 
@@ -94,8 +93,7 @@ class Scheduler {
     constexpr std::int64_t kRampRoundTripCount = 64;
     const Picoseconds age = time_since_post_ + profile.round_trip;
     const Picoseconds ramp_time = kRampRoundTripCount * profile.round_trip;
-    const Entry& entry = entries_[index];
-    const CompactNumber size = goes_first(entry) ? entry.share.size : entry.posted_size;
+    const CompactNumber size = entries_[index].posted_size;
     if (age >= ramp_time || collective_.start_time != 0) {
       return size;
     }
@@ -158,8 +156,7 @@ class Scheduler {
     CompactNumber posted_size{};
     CompactNumber packet_size{};  // The mean of the latest turn, on the wire.
     [[no_unique_address]] ShareTable::Entry share;
-    State state : 2 = State::kIdle;
-    bool has_short_write : 1 = false;  // Its latest write without a hint, while it has a backlog.
+    State state = State::kIdle;
   };
 
   // The all-to-all whose writes are being posted.
@@ -169,10 +166,8 @@ class Scheduler {
     std::uint32_t unposted_count = 0;
     std::uint32_t posting_turn_count = 0;  // Of all connections, while `unposted_count` was not 0.
     float interval = 0;      // The longest of its connections: the virtual time of a round.
-    float size_sum = 0;      // Of its writes.
     float max_size_sum = 0;  // Of all connections, at a post since `start_time`.
     bool is_paced = false;  // By oversubscribed uplinks, where a steady rate needs the exact order.
-    bool is_long = false;   // It lasts many round trips, and is not paced.
     bool is_first = false;  // Since the NIC was idle. Only that one defers heavier connections.
   };
 
@@ -181,11 +176,6 @@ class Scheduler {
     entry.backlog = backlog;
   }
   [[nodiscard]] float compute_kept_size(const Entry& entry, float wire_size, bool has_hint) const;
-  // An all-to-all ends with its last byte, so it loses nothing if a much shorter write goes first.
-  // A ring beside it would otherwise take one round while the all-to-all lasts.
-  [[nodiscard]] bool goes_first(const Entry& entry) const {
-    return entry.has_short_write && collective_.is_long && collective_.size_sum > 4 * entry.backlog;
-  }
   void update_share(Entry& entry);
   [[nodiscard]] bool is_deferred(const Entry& entry) const;
   [[gnu::noinline]] void resume_deferred_connections(std::uint32_t peer_count);
