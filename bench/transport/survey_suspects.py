@@ -1,51 +1,34 @@
 #!/usr/bin/env python3
-"""Compares suspects.csv with random faults, under source routes. Each seed has three runs:
+"""Compares suspects.csv with random faults. A seed's family in suspect_scenarios.py is its remainder.
 
-lasting      0 to 3 faults that never end.
-brief        0 to 3 faults of 30 to 300 us, whole planes included, and often uneven traffic.
-overlapping  A faulty switch or plane, and a fault of one of its links before or after that.
-
-A fault counts as found if it is among the candidates of a suspect. A suspect counts as right if one
-of its candidates is a fault. A lossy fault that destroyed fewer than 5 data packets may be missed.
+A confirmed row is right if it names a fault, partial if it names only a link or switch inside a
+faulty component, and otherwise healthy. A fault is listed if any row names it. One that loses
+packets counts only if it destroyed at least 5 data packets; every slow or delayed one counts.
 """
 
-import argparse
 import csv
-import random
 import tempfile
 import tomllib
-from collections import Counter, defaultdict
-from collections.abc import Sequence
-from functools import partial
+from collections import Counter
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import survey
-from survey_degraded import draw_symptom
+from suspect_scenarios import Table, draw_scenario, get_family
 
 MIN_LOST_PACKET_COUNT = 5
-TARGETS = ("fabric-link",) * 4 + ("nic-link",) * 3 + ("spine", "leaf")
-# NICs start and finish at different times, and one has far more to receive than the rest.
-UNEVEN_TRAFFIC = """[[traffic]]
-pattern = "permutation"
-size = ["8MB", "64MB"]
-jitter = "200us"
-[[traffic]]
-pattern = "all-to-all"
-size = ["8kB", "512kB"]
-[[traffic]]
-pattern = "incast"
-senders = 20
-size = ["256kB", "2MB"]
-"""
 SYMPTOMS = {
     "down": "down",
+    "pause": "down",
+    "crash": "down",
     "flap": "flapping",
     "drop": "lossy",
     "corrupt": "lossy",
     "degrade": "slow",
     "delay": "delayed",
 }
+
+Component = tuple[tuple[str, str], ...]
 
 
 class Outcome(NamedTuple):
@@ -54,127 +37,127 @@ class Outcome(NamedTuple):
     errors: list[str]
 
 
-def draw_traffic(generator: random.Random) -> str:
-    choose = generator.choice
-    text = ""
-    for pattern in choose((["all-to-all"], ["ring"], ["permutation"], ["all-to-all", "ring"])):
-        text += f'[[traffic]]\npattern = "{pattern}"\njitter = "{choose((0, 20))}us"\n'
-        text += {
-            "all-to-all": f'size = "8MB"\ngroup_size = 8\nskew = {choose((0, 0.5))}\n',
-            "ring": 'size = "4MB"\nrounds = 14\n',
-            "permutation": 'size = "64MB"\n',
-        }[pattern]
-        text += 'placement = "random"\n' if pattern != "permutation" else ""
-    return text
+def get_component(entry: Table, scenario: Table) -> Component:
+    """The coordinates of a fault, or of a row of suspects.csv, that routes can tell apart."""
+    keys = ["target", "plane", "leaf", "nic", "host"]
+    keys += ["spine"] if scenario["transport"]["path_label"] == "source-route" else []
+    if entry["target"] == "host" and scenario["fabric"]["nics_per_host"] == 1:
+        entry = {"target": "nic", "nic": entry["host"]}
+    return tuple((key, str(entry[key])) for key in keys if entry.get(key, "") != "")
 
 
-def draw_fault(generator: random.Random, targets: Sequence[str], start_range_us: range) -> str:
-    choose = generator.choice
-    kind = choose(list(SYMPTOMS))
-    text = f'[[fault]]\ntarget = "{choose(targets)}"\nkind = "{kind}"\n'
-    text += f'at = "{choose(start_range_us)}us"\n'
-    text += f'silent = {choose(("true", "false")) if kind in ("down", "flap") else "true"}\n'
-    return text + (draw_symptom(generator, kind) if kind != "down" else "")
-
-
-def draw_overlapping_faults(generator: random.Random) -> list[str]:
-    """Every fabric has 2 leaves of 8 NICs, and 4 spines, or more."""
-    choose = generator.choice
-    plane, spine = f"plane = {choose(range(8))}\n", f"spine = {choose(range(4))}\n"
-    nic, leaf = f"nic = {choose(range(8))}\n", "leaf = 0\n"
-    target, coordinates = choose((("plane", ""), ("leaf", leaf), ("spine", spine)))
-    links = [("fabric-link", leaf + spine), ("nic-link", nic)]
-    link_target, link_coordinates = links[0] if target == "spine" else choose(links)
-    if choose((True, False)):
-        start_range_us, link_start_range_us = range(250, 400), range(50)
-        duration = choose(("100us", "forever"))
+def find_leaf(nic: int, fabric: Table) -> int:
+    host_size: int = fabric["nics_per_host"]
+    if fabric["nic_ports"] == "one-plane":
+        index = nic // fabric["planes"]
+    elif fabric["cabling"] == "rail-optimized":
+        index = nic % host_size * fabric["hosts"] + nic // host_size
     else:
-        start_range_us, link_start_range_us = range(50), range(200, 300)
-        duration = choose(("30us", "100us"))
-    fault = draw_fault(generator, [target], start_range_us) + f'duration = "{duration}"\n'
-    link_fault = draw_fault(generator, [link_target], link_start_range_us)
-    return [fault + plane + coordinates, link_fault + plane + link_coordinates]
+        index = nic
+    return int(index // fabric["nics_per_leaf"])
 
 
-def draw_scenario(family: str, seed: int) -> tuple[str, tuple[str, ...]]:
-    generator = random.Random(seed if family == "lasting" else f"{family} {seed}")
-    choose = generator.choice
-    fabric = survey.draw_fabric(generator, seed, choose((1, 1, 2)))
-    text = fabric.text.replace('"entropy"', '"source-route"') + "[output]\nwrites = false\n"
-    is_uneven = family == "brief" and choose((True, False))
-    text += UNEVEN_TRAFFIC if is_uneven else draw_traffic(generator)
-    if family == "overlapping":
-        faults = draw_overlapping_faults(generator)
-    elif family == "lasting":
-        faults = [draw_fault(generator, TARGETS, range(201)) for _ in range(choose(range(4)))]
-    else:
-        faults = [
-            draw_fault(generator, (*TARGETS, "plane"), range(300))
-            + f'duration = "{choose((30, 100, 300))}us"\n'
-            for _ in range(choose(range(4)))
-        ]
-    return text + "".join(faults), (*fabric.tags[1:], "faulty" if faults else "healthy")
+def is_inside(row: Component, fault: Component, fabric: Table) -> bool:
+    coordinates = dict(row)
+    if "nic" in coordinates:
+        nic = int(coordinates["nic"])
+        coordinates.update(leaf=str(find_leaf(nic, fabric)), host=str(nic // fabric["nics_per_host"]))
+    target = dict(fault)["target"]
+    is_narrower = {
+        "spine": coordinates["target"] == "fabric-link",
+        "fabric-link": False,
+    }.get(target, True)
+    return is_narrower and all(coordinates.get(key) == value for key, value in fault[1:])
 
 
-def get_component(entry: dict[str, Any]) -> tuple[str, ...]:
-    """Of a fault, or of a row of suspects.csv."""
-    return tuple(str(entry.get(key, "")) for key in ("target", "plane", "leaf", "spine", "nic"))
+def format_component(component: Component) -> str:
+    return " ".join(value if key == "target" else f"{key}={value}" for key, value in component)
 
 
-def run_seed(family: str, program: str, seed: int) -> Outcome:
-    text, tags = draw_scenario(family, seed)
-    suspects: defaultdict[str, list[dict[str, str]]] = defaultdict(list)
+def score_rows(
+    scenario: Table, results: list[dict[str, Any]], rows: list[dict[str, str]]
+) -> tuple[Counter[str], list[str]]:
+    """`results` are the faults of summary.json. Returns the counts and the errors."""
+    faults = scenario.get("fault", [])
+    components = [get_component(fault, scenario) for fault in faults]
+    rows_by_component = {get_component(row, scenario): row for row in rows}
+    counts = Counter(runs=1, healthy_runs=not faults, healthy_run_rows=0 if faults else len(rows))
+    errors = []
+    for component, row in rows_by_component.items():
+        if row["status"] != "confirmed":
+            continue
+        is_partial = any(is_inside(component, fault, scenario["fabric"]) for fault in components)
+        grade = "right" if component in components else "partial" if is_partial else "healthy"
+        counts.update(["confirmed_rows", grade])
+        if grade != "right":
+            errors.append(f"{grade.upper()} {row['symptom']} {format_component(component)}")
+    for group in {row["group"] for row in rows if row["status"] == "candidate"}:
+        candidates = [get_component(row, scenario) for row in rows if row["group"] == group]
+        counts["groups"] += 1
+        if set(candidates).isdisjoint(components):
+            counts["wrong_groups"] += 1
+            errors.append(f"wrong candidate {format_component(candidates[0])}")
+    for fault, component, result in zip(faults, components, results, strict=True):
+        is_lossless = fault["kind"] in ("degrade", "delay")
+        if not is_lossless and result["lost_packets"] < MIN_LOST_PACKET_COUNT:
+            continue
+        duration = "lasting" if fault.get("duration", "forever") == "forever" else "brief"
+        match = rows_by_component.get(component)
+        status = match["status"] if match else "missed"
+        for scope in (duration, f"kind {fault['kind']}"):
+            counts.update([scope, f"{scope} {status}"])
+        if match:
+            counts.update(listed=1, right_symptom=match["symptom"] == SYMPTOMS[fault["kind"]])
+        if status != "confirmed":
+            errors.append(f"{status} {result['description']}")
+    return counts, errors
+
+
+def run_seed(program: str, seed: int) -> Outcome:
+    text = draw_scenario(seed)
     with tempfile.TemporaryDirectory() as directory:
         summary = survey.run_scenario(program, text, Path(directory))
-        faults = tomllib.loads(Path(directory, "scenario.toml").read_text()).get("fault", [])
-        for row in csv.DictReader(Path(directory, "suspects.csv").read_text().splitlines()):
-            suspects[row["group"]].append(row)
-    rows = {get_component(row): row for group in suspects.values() for row in group}
-    counts, errors = Counter(suspects=len(suspects)), []
-    for group in suspects.values():
-        if set(map(get_component, group)) & set(map(get_component, faults)):
-            counts["right"] += 1
-        else:
-            errors.append(f"wrong: {group[0]['symptom']} {get_component(group[0])}")
-    for fault, result in zip(faults, summary["faults"], strict=True):
-        kind = f"{fault['kind']} {fault.get('extra_delay', '')}".strip()
-        if match := rows.get(get_component(fault)):
-            counts.update(faults=1, found=1, alone=match["candidates"] == "1")
-            counts.update([f"found {kind}", f"kind {kind}"])
-            counts["symptom"] += match["symptom"] == SYMPTOMS[fault["kind"]]
-        elif (
-            fault["kind"] in ("degrade", "delay") or result["lost_packets"] >= MIN_LOST_PACKET_COUNT
-        ):
-            counts.update(["faults", f"kind {kind}"])
-            errors.append(f"missed: {result['description']}")
-    return Outcome(survey.Trial(seed, tags, text, len(errors)), counts, errors)
+        scenario = tomllib.loads(Path(directory, "scenario.toml").read_text())
+        rows = list(csv.DictReader(Path(directory, "suspects.csv").read_text().splitlines()))
+    counts, errors = score_rows(scenario, summary["faults"], rows)
+    return Outcome(survey.Trial(seed, (get_family(seed),), text, len(errors)), counts, errors)
 
 
-def print_outcomes(options: argparse.Namespace, family: str, outcomes: list[Outcome]) -> None:
-    print(f"{family:12} runs suspects precision faults recall  of those: alone, right symptom")
-    for tag in ["all", *sorted({tag for outcome in outcomes for tag in outcome.trial.tags})]:
-        runs = [entry.counts for entry in outcomes if tag == "all" or tag in entry.trial.tags]
+def format_recall(counts: Counter[str], scope: str) -> str:
+    count = max(counts[scope], 1)
+    confirmed_share = counts[f"{scope} confirmed"] / count
+    return f"{counts[scope]:7} {confirmed_share:9.3f} {1 - counts[f'{scope} missed'] / count:6.3f}"
+
+
+def print_outcomes(outcomes: list[Outcome]) -> None:
+    for trial, _, errors in outcomes:
+        if errors:
+            print(f"seed {trial.seed} ({trial.tags[0]}): {'; '.join(errors[:3])}")
+    print(
+        "family       runs confirmed healthy partial  groups wrong",
+        "lasting confirmed listed   brief confirmed listed symptom",
+    )
+    for family in [*sorted({outcome.trial.tags[0] for outcome in outcomes}), "all"]:
+        runs = [entry.counts for entry in outcomes if family in ("all", *entry.trial.tags)]
         counts = sum(runs, Counter[str]())
-        found_count = max(counts["found"], 1)
         print(
-            f"{tag:12} {len(runs):4} {counts['suspects']:8}",
-            f"{counts['right'] / max(counts['suspects'], 1):9.3f} {counts['faults']:6}",
-            f"{counts['found'] / max(counts['faults'], 1):6.3f}",
-            f"{counts['alone'] / found_count:16.3f} {counts['symptom'] / found_count:14.3f}",
+            f"{family:12} {counts['runs']:4} {counts['confirmed_rows']:9} {counts['healthy']:7}",
+            f"{counts['partial']:7} {counts['groups']:7} {counts['wrong_groups']:5}",
+            format_recall(counts, "lasting"),
+            format_recall(counts, "brief"),
+            f"{counts['right_symptom'] / max(counts['listed'], 1):7.3f}",
         )
-    total = sum((outcome.counts for outcome in outcomes), Counter[str]())
-    for kind in sorted(key.removeprefix("kind ") for key in total if key.startswith("kind ")):
-        print(f"{kind}: found {total[f'found {kind}']} of {total[f'kind {kind}']}")
-    failures = [outcome for outcome in outcomes if outcome.errors]
-    for trial, _, errors in failures:
-        print(f"seed {trial.seed} ({', '.join(trial.tags)}): {'; '.join(errors[:3])}")
-    survey.keep_worst_trials(options, f"suspects-{family}", [entry.trial for entry in failures])
+    print("kind          faults confirmed listed")
+    for kind in SYMPTOMS:
+        print(f"{kind:12} {format_recall(counts, f'kind {kind}')}")
+    print(f"{counts['healthy_runs']} healthy runs have {counts['healthy_run_rows']} rows")
 
 
 def main() -> None:
     options = survey.parse_options(__doc__)
-    for family in ("lasting", "brief", "overlapping"):
-        print_outcomes(options, family, survey.run_seeds(options, partial(run_seed, family)))
+    outcomes = survey.run_seeds(options, run_seed)
+    print_outcomes(outcomes)
+    survey.keep_worst_trials(options, "suspects", [entry.trial for entry in outcomes if entry.errors])
 
 
 if __name__ == "__main__":

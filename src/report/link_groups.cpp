@@ -15,6 +15,7 @@ namespace spray::report {
 namespace {
 
 using metrics::LinkId;
+using suspects::describe_component;
 
 // In the order in which they claim a link.
 constexpr std::array kComponents{FaultTarget::kPlane, FaultTarget::kHost, FaultTarget::kNic,

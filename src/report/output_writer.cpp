@@ -230,8 +230,8 @@ void OutputWriter::write_summary_files(RunStatus status, const RunCost& cost,
     file->finish_file(file == &state.throughput_file ? open_rows : "");
     committed_rows[file->get_name()] = file->get_committed_fingerprint();
   }
-  const std::vector<Suspect> suspects =
-      find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
+  const std::vector<suspects::Suspect> suspects =
+      suspects::find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
   std::vector<store::OutputFile> files;
   files.push_back({store::kSuspectsName, format_suspects_csv(suspects)});
   RunSummary summary{*state.scenario, state.topology, state.plan, state.results,

@@ -23,7 +23,7 @@ struct RunSummary {
   RunStatus status;
   RunCost cost;
   const ControlResults* control = nullptr;  // Null if none was run.
-  std::span<const Suspect> suspects{};
+  std::span<const suspects::Suspect> suspects{};
 };
 
 }  // namespace spray::report

@@ -12,8 +12,13 @@
 namespace spray::report {
 namespace {
 
+using suspects::Component;
+using suspects::Suspect;
+using suspects::Symptom;
+
 constexpr std::size_t kMaxReportedSuspectCount = 100;
 constexpr std::size_t kMaxPrintedSuspectCount = 6;
+constexpr std::size_t kMaxNamedCandidateCount = 3;
 
 std::string format_coordinate(std::uint32_t coordinate) {
   return coordinate == Component::kAny ? "" : std::to_string(coordinate);
@@ -24,12 +29,19 @@ double compute_loss_rate(const Suspect& suspect) {
          std::max({static_cast<double>(suspect.data_packets), suspect.lost_packets, 1.0});
 }
 
+std::string_view get_status_name(const Suspect& suspect) {
+  return suspect.is_confirmed ? "confirmed" : "candidate";
+}
+
 std::string describe_candidates(const Suspect& suspect) {
+  const std::size_t count = suspect.candidates.size();
+  const std::size_t named_count =
+      count > kMaxNamedCandidateCount ? kMaxNamedCandidateCount - 1 : count;
   std::string text;
-  for (const Component& candidate : suspect.candidates) {
+  for (const Component& candidate : std::span(suspect.candidates).first(named_count)) {
     text += (text.empty() ? "" : " or ") + describe_component(candidate);
   }
-  return text;
+  return named_count == count ? text : fmt::format("{} or {} others", text, count - named_count);
 }
 
 }  // namespace
@@ -37,12 +49,12 @@ std::string describe_candidates(const Suspect& suspect) {
 std::string format_suspects_csv(std::span<const Suspect> suspects) {
   std::string text =
       "target,plane,leaf,spine,nic,symptom,first_seen_ns,data_packets,lost_packets,loss_rate,"
-      "late_packets,excess_delay_ns,port_events,observers,group,candidates,host\n";
+      "late_packets,excess_delay_ns,port_events,observers,group,candidates,host,status\n";
   for (std::size_t group = 0; group < suspects.size(); ++group) {
     const Suspect& suspect = suspects[group];
     for (const Component& component : suspect.candidates) {
       text += fmt::format(
-          "{},{},{},{},{},{},{},{},{:.0f},{},{:.0f},{},{:.0f},{},{},{},{}\n",
+          "{},{},{},{},{},{},{},{},{:.0f},{},{:.0f},{},{:.0f},{},{},{},{},{}\n",
           get_enum_name(component.target), format_coordinate(component.plane),
           format_coordinate(component.leaf), format_coordinate(component.spine),
           format_coordinate(component.nic), get_symptom_name(suspect.symptom),
@@ -53,7 +65,7 @@ std::string format_suspects_csv(std::span<const Suspect> suspects) {
           suspect.late_packets,
           suspect.late_packets > 0 ? fmt::format("{:.0f}", suspect.excess_delay_ns) : "",
           suspect.port_events, suspect.observer_count, group, suspect.candidates.size(),
-          format_coordinate(component.host));
+          format_coordinate(component.host), get_status_name(suspect));
     }
   }
   return text;
@@ -65,6 +77,7 @@ Json make_suspects_json(std::span<const Suspect> suspects) {
        suspects.first(std::min(suspects.size(), kMaxReportedSuspectCount))) {
     rows.push_back({{"name", describe_candidates(suspect)},
                     {"candidates", suspect.candidates.size()},
+                    {"status", get_status_name(suspect)},
                     {"symptom", get_symptom_name(suspect.symptom)},
                     {"first_seen_ns", make_time_json(suspect.first_time)},
                     {"data_packets", suspect.data_packets},
@@ -81,8 +94,9 @@ std::string format_suspect_lines(std::span<const Suspect> suspects) {
   std::string text;
   for (const Suspect& suspect :
        suspects.first(std::min(suspects.size(), kMaxPrintedSuspectCount))) {
-    text += fmt::format("suspect  {}: {} from {}\n", describe_candidates(suspect),
-                        get_symptom_name(suspect.symptom), format_time(suspect.first_time));
+    text += fmt::format("suspect  {}: {} from {} ({})\n", describe_candidates(suspect),
+                        get_symptom_name(suspect.symptom), format_time(suspect.first_time),
+                        get_status_name(suspect));
   }
   if (suspects.size() > kMaxPrintedSuspectCount) {
     text += fmt::format("         (the {} worst of {} in suspects.csv)\n", kMaxPrintedSuspectCount,

@@ -9,12 +9,12 @@
 namespace spray::report {
 
 // The contents of suspects.csv.
-std::string format_suspects_csv(std::span<const Suspect> suspects);
+std::string format_suspects_csv(std::span<const suspects::Suspect> suspects);
 
 // The worst suspects, for the report.
-Json make_suspects_json(std::span<const Suspect> suspects);
+Json make_suspects_json(std::span<const suspects::Suspect> suspects);
 
 // The worst suspects, for a terminal. Empty if there is none.
-std::string format_suspect_lines(std::span<const Suspect> suspects);
+std::string format_suspect_lines(std::span<const suspects::Suspect> suspects);
 
 }  // namespace spray::report

@@ -26,7 +26,8 @@ class DiagnosisTestCase(CliTestCase):
         other_tables: str = "",
         seeds: tuple[int, ...] = SEEDS,
     ) -> None:
-        """For each of `seeds`, each fault is a candidate, and each group has a fault."""
+        """For each of `seeds`, each fault has a row, and each group has a fault. A confirmed row is
+        a group by itself."""
         tables = ", ".join(f"{{{fault}}}" for fault in faults)
         self.write_file(
             "job.toml",
@@ -441,13 +442,13 @@ class BackgroundLossTest(DiagnosisTestCase):
         plane_groups = {row["group"] for row in rows if row["target"] == "plane"}
         self.assertEqual({row["group"] for row in rows}, plane_groups)
 
-    def test_few_corrupt_packets_on_many_nics_name_no_plane(self) -> None:
+    def test_few_corrupt_packets_on_many_nics_confirm_no_plane(self) -> None:
         rows = self.collect_suspects(
             "fabric = {hosts=32}\n"
             "traffic = [{pattern='permutation', size='64KiB'}]\n"
             "fault = [{target='nic', count=64, kind='corrupt', probability=0.02}]\n"
         )
-        self.assertNotIn("plane", [row["target"] for row in rows])
+        self.assertNotIn("plane", [row["target"] for row in rows if row["status"] == "confirmed"])
 
     def test_dead_plane_is_down_beside_corruption_in_every_plane(self) -> None:
         rows = self.collect_suspects(
@@ -725,8 +726,7 @@ class UntrimmedCongestionTest(DiagnosisTestCase):
         )
 
 
-class KnownIssueSuspectsTest(DiagnosisTestCase):
-    @unittest.expectedFailure
+class WeakEvidenceTest(DiagnosisTestCase):
     def test_leaves_that_corrupt_short_writes_in_every_plane_are_named(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=72",
@@ -735,7 +735,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(1,),
         )
 
-    @unittest.expectedFailure
     def test_delayed_leaf_is_named_beside_a_dead_spine(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16, nics_per_host=2, nics_per_leaf=8",
@@ -748,7 +747,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(5,),
         )
 
-    @unittest.expectedFailure
     def test_lossy_link_is_named_beside_overflows_of_four_packet_buffers(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32, nics_per_host=2, nics_per_leaf=8, planes=4, trimming=false,"
@@ -759,15 +757,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(510332,),
         )
 
-    @unittest.expectedFailure
-    def test_slow_link_that_carries_its_load_is_named(self) -> None:
-        self.assert_exact_diagnosis(
-            "hosts=16",
-            "pattern='ring', size='1MiB'",
-            ["target='fabric-link', plane=3, leaf=1, spine=5, kind='degrade', rate='90Gbps'"],
-        )
-
-    @unittest.expectedFailure
     def test_four_dead_nics_under_small_writes_name_no_plane(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32, nics_per_host=1, nics_per_leaf=4, link_rate='200Gbps'",
@@ -776,7 +765,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(71,),
         )
 
-    @unittest.expectedFailure
     def test_incast_on_single_paths_into_buffers_of_two_packets_names_nothing(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32, nics_per_host=1, nics_per_leaf=16, spines=8, link_rate='25Gbps',"
@@ -788,7 +776,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(140,),
         )
 
-    @unittest.expectedFailure
     def test_trimmed_incast_on_two_planes_names_nothing(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=24, nics_per_host=4, nics_per_leaf=8, planes=2, link_rate='400Gbps',"
@@ -799,7 +786,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(70138,),
         )
 
-    @unittest.expectedFailure
     def test_spurious_losses_under_variable_nic_latency_name_nothing(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=8, nics_per_host=4, nics_per_leaf=1, link_rate='800Gbps', port_buffer='64KiB'",
@@ -813,7 +799,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(70072,),
         )
 
-    @unittest.expectedFailure
     def test_queue_of_a_receiver_in_one_plane_names_nothing(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=64, nics_per_host=1, spines=16, link_delay='500ns', port_buffer='128KiB',"
@@ -824,7 +809,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(9500342,),
         )
 
-    @unittest.expectedFailure
     def test_delayed_plane_does_not_name_its_leaves(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16, nics_per_host=4, nics_per_leaf=8, link_rate='50Gbps',"
@@ -835,7 +819,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(70014,),
         )
 
-    @unittest.expectedFailure
     def test_brief_corruption_in_every_plane_names_no_healthy_leaf(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32, nics_per_host=1, nics_per_leaf=16",
@@ -844,7 +827,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(1005004,),
         )
 
-    @unittest.expectedFailure
     def test_many_lossy_senders_of_an_incast_do_not_name_its_receiver(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32, nics_per_host=4, nics_per_leaf=4, planes=4",
@@ -853,7 +835,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(1005121,),
         )
 
-    @unittest.expectedFailure
     def test_corruption_in_every_plane_at_full_load_names_no_healthy_link(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=16, nics_per_host=2, nics_per_leaf=8",
@@ -863,11 +844,20 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             seeds=(1,),
         )
 
-    @unittest.expectedFailure
     def test_corruption_in_every_plane_under_short_writes_names_the_planes(self) -> None:
         self.assert_exact_diagnosis(
             "hosts=32",
             "pattern='all-to-all', size='200KiB'",
             ["target='plane', count=8, kind='corrupt', probability=0.003"],
             seeds=(19,),
+        )
+
+
+class KnownIssueSuspectsTest(DiagnosisTestCase):
+    @unittest.expectedFailure
+    def test_slow_link_that_carries_its_load_is_named(self) -> None:
+        self.assert_exact_diagnosis(
+            "hosts=16",
+            "pattern='ring', size='1MiB'",
+            ["target='fabric-link', plane=3, leaf=1, spine=5, kind='degrade', rate='90Gbps'"],
         )

@@ -41,6 +41,9 @@ class SuspectsTestCase(CliTestCase):
         self.assertTrue(lines[0].startswith("target,plane,leaf,spine,nic,symptom,"))
         return [",".join(line.split(",")[:6]) for line in lines[1:]]
 
+    def list_statuses(self) -> list[str]:
+        return [row["status"] for row in self.read_rows("last/suspects.csv")]
+
     def diagnose_dead_links(self, links: list[tuple[int, int, int]], size: str) -> list[str]:
         """Each of `links` has a plane, a leaf and a spine, of a fabric with eight leaves."""
         faults = ", ".join(
@@ -80,6 +83,7 @@ class SuspectsTest(SuspectsTestCase):
             self.assertEqual(suspects, [f"fabric-link,3,1,5,,{symptom}"])
             [row] = self.read_rows("last/suspects.csv")
             self.assertIn(int(row["first_seen_ns"]), range(50_000, 150_000))
+            self.assertEqual(row["status"], "confirmed")
 
     def test_late_packets_name_a_delay_in_one_direction(self) -> None:
         fault = "target='nic-link', nic=9, plane=3, kind='delay', extra_delay='10us'"
@@ -102,13 +106,14 @@ class SuspectsTest(SuspectsTestCase):
             f"{LINK}, kind='drop', probability=0.3, at='0us'",
             "target='spine', plane=3, spine=5, kind='down', at='300us'",
         ]
-        self.assertEqual(
+        self.assertCountEqual(
             self.diagnose_faults(faults, "--set=fabric.hosts=64", "--set=traffic.size=600kB"),
             ["spine,3,,5,,down", "fabric-link,3,1,5,,lossy"],
         )
-        spine, link = (int(row["first_seen_ns"]) for row in self.read_rows("last/suspects.csv"))
-        self.assertIn(spine, range(300_000, 330_000))
-        self.assertLess(link, 100_000)
+        rows = self.read_rows("last/suspects.csv")
+        times = {row["target"]: int(row["first_seen_ns"]) for row in rows}
+        self.assertIn(times["spine"], range(300_000, 330_000))
+        self.assertLess(times["fabric-link"], 100_000)
 
     def test_late_senders_behind_a_dead_plane_name_no_link(self) -> None:
         fault = "target='plane', plane=4, kind='down', at='200us', duration='1ms'"
@@ -124,6 +129,7 @@ class SuspectsTest(SuspectsTestCase):
         )
         rows = self.read_rows("last/suspects.csv")
         self.assertEqual({(row["group"], row["candidates"]) for row in rows}, {("0", "3")})
+        self.assertEqual(self.list_statuses(), ["candidate"] * 3)
 
     def test_entropy_labels_name_no_spine(self) -> None:
         options = "--set=transport.path_label=entropy"
@@ -246,7 +252,10 @@ class SuspectsTest(SuspectsTestCase):
             fabric = {hosts=24}
             traffic = [{pattern="incast", size="1MiB", senders=32}]
             fault = [{target="leaf", plane=7, leaf=2, kind="down", at="10us"}]"""
-        self.assertEqual(self.diagnose_scenario(scenario), ["leaf,7,2,,,down"])
+        # Nothing tells the leaf from the links of its five senders.
+        self.assertEqual(self.diagnose_scenario(scenario)[0], "leaf,7,2,,,down")
+        rows = self.read_rows("last/suspects.csv")
+        self.assertEqual({(row["group"], row["status"]) for row in rows}, {("0", "candidate")})
 
     def test_dead_leaf_of_one_plane_nics_is_named(self) -> None:
         scenario = """
@@ -295,10 +304,10 @@ class SuspectsTest(SuspectsTestCase):
         for probability in (0.05, 0.2):
             suspects = self.diagnose_scenario(scenario, f"--set=fault.0.probability={probability}")
             self.assertEqual(suspects, ["nic,,,,9,lossy"])
-        # One connection loses packets, so either end can be the cause.
-        self.assertCountEqual(
+        # One connection loses data, and the lost ACKs of the other show which end is the cause.
+        self.assertEqual(
             self.diagnose_scenario(scenario, "--set=fault.0.direction=up", "--set=job.steps=1"),
-            ["nic,,,,9,lossy", "nic,,,,17,lossy"],
+            ["nic,,,,9,lossy"],
         )
 
     def test_late_acks_of_a_slow_plane_name_no_other_plane(self) -> None:
@@ -336,8 +345,10 @@ class SuspectsTest(SuspectsTestCase):
         )
 
     def test_most_links_of_a_spine_do_not_name_it(self) -> None:
-        suspects = self.diagnose_dead_links([(0, leaf, 1) for leaf in range(6)], "256KiB")
-        self.assertNotIn("spine", [suspect.split(",")[0] for suspect in suspects])
+        self.assertCountEqual(
+            self.diagnose_dead_links([(0, leaf, 1) for leaf in range(6)], "256KiB"),
+            [f"fabric-link,0,{leaf},1,,down" for leaf in range(6)],
+        )
 
     def test_dead_link_with_few_losses_is_down(self) -> None:
         scenario = f"""

@@ -43,7 +43,7 @@ std::uint64_t estimate_size_with_lossy_planes(int plane_count, double probabilit
                                    std::to_string(probability) +
                                    ", count = " + std::to_string(plane_count) + ", duration = '" +
                                    duration + "' }]"));
-  return estimate_memory_size(model, /*thread_count=*/1);
+  return estimate_leaf_memory_size(model, /*leaf=*/0);
 }
 
 TEST(EstimateTest, OneHealthyPlaneDoesNotHideTheLossesOfTheOthers) {
@@ -74,7 +74,7 @@ TEST(EstimateTest, RetiredPlanesDoNotMultiplyTheMemoryEstimate) {
 
 TEST(EstimateTest, WideLossesRaiseTheMemoryEstimate) {
   const auto estimate_size = [](const std::string& fault) {
-    return estimate_memory_size(Model(make_faulty_scenario(fault)), /*thread_count=*/1);
+    return estimate_leaf_memory_size(Model(make_faulty_scenario(fault)), /*leaf=*/0);
   };
   const std::uint64_t link_size = estimate_size(R"({ target = "fabric-link", kind = "down" })");
   EXPECT_GT(estimate_size(R"({ target = "plane", kind = "down" })"), link_size * 3 / 2);
@@ -113,7 +113,7 @@ TEST(EstimateTest, ShortWritesCountWhileTheyAreInFlightTogether) {
                   218),
         std::pair(make_block("writes = 16") + "{ pattern = 'ring', size = '32MB' }", 171),
         std::pair(make_block("writes = 16, window = 1000"), 241),
-        std::pair(make_block("writes = 16, window = 128"), 92),
+        std::pair(make_block("writes = 16, window = 128"), 89),
         std::pair(concurrent_blocks, 204)}) {
     EXPECT_NEAR(estimate_mebibytes(blocks), peak_mebibytes, 0.2 * peak_mebibytes) << blocks;
   }

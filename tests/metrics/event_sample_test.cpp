@@ -7,14 +7,14 @@
 
 #include "metrics/metrics_testing.hpp"
 
-namespace spray::metrics {
+namespace spray::suspects {
 namespace {
 
 constexpr std::uint16_t kEpochShift = 10;
 constexpr std::uint32_t kRouteCount = 32;
 
-RouteEvents make_loss(NicId peer, std::int64_t epoch, std::uint8_t plane = 0) {
-  return {0, peer, 0, plane, EvidenceKind::kLost, 1, Picoseconds{epoch << kEpochShift}, 0};
+RouteEvents make_loss(NicId destination, std::int64_t epoch, std::uint8_t plane = 0) {
+  return {0, destination, 0, plane, 1, Picoseconds{epoch << kEpochShift}, 0};
 }
 
 TEST(EventSampleTest, IsBoundedAndIndependentOfHowEventsAreDivided) {
@@ -22,7 +22,7 @@ TEST(EventSampleTest, IsBoundedAndIndependentOfHowEventsAreDivided) {
   std::array parts{whole, whole, whole};
   for (std::uint32_t index = 0; index < 1000; ++index) {
     RouteEvents events = make_loss(index % 100, 0);
-    events.observer = index % 10;
+    events.source = index % 10;
     events.first_time = Picoseconds{index};  // All in epoch 0.
     events.excess_delay_ns = 5;
     whole.add_events(events);
@@ -37,8 +37,8 @@ TEST(EventSampleTest, IsBoundedAndIndependentOfHowEventsAreDivided) {
   ASSERT_EQ(stratum.routes.size(), kRouteCount);
   for (const RouteEvents& route : stratum.routes) {
     EXPECT_EQ(route.count, 10);
-    EXPECT_EQ(route.observer, route.peer % 10);
-    EXPECT_EQ(route.first_time, Picoseconds{route.peer});
+    EXPECT_EQ(route.source, route.destination % 10);
+    EXPECT_EQ(route.first_time, Picoseconds{route.destination});
     EXPECT_EQ(route.excess_delay_ns, 50);
   }
 }
@@ -48,9 +48,9 @@ TEST(EventSampleTest, BurstsDisplaceNoEventOfAnotherEpochOrPlane) {
   for (std::uint32_t index = 0; index < 10000; ++index) {
     sample.add_events(make_loss(index, 1 + index % 100));
   }
-  for (NicId peer = 0; peer < 4; ++peer) {
-    sample.add_events(make_loss(peer, 0));
-    sample.add_events(make_loss(peer, 1, /*plane=*/1));
+  for (NicId destination = 0; destination < 4; ++destination) {
+    sample.add_events(make_loss(destination, 0));
+    sample.add_events(make_loss(destination, 1, /*plane=*/1));
   }
   sample.limit_total_size();
 
@@ -68,7 +68,7 @@ TEST(EventSampleTest, SelectsOtherRoutesInEachEpoch) {
   std::set<NicId> peers;
   for (const auto& [key, stratum] : sample.get_strata()) {
     for (const RouteEvents& route : stratum.routes) {
-      peers.insert(route.peer);
+      peers.insert(route.destination);
     }
   }
   EXPECT_EQ(peers.size(), 20);
@@ -90,4 +90,4 @@ TEST(EventSampleTest, LengthensEpochsAndThinsRoutesIndependentlyOfOrder) {
 }
 
 }  // namespace
-}  // namespace spray::metrics
+}  // namespace spray::suspects

@@ -23,12 +23,10 @@ struct RecordList {
   void record_write(const WriteRecord& record) { records.push_back(record); }
   void record_first_post(const auto&... /*arguments*/) {}
   RecordList& get_evidence_collector() { return *this; }
-  void record_sent_data(const auto&... /*arguments*/) {}
   void record_arrival(const auto&... /*arguments*/) {}
   void record_discarded_packet(const auto&... /*arguments*/) {}
   void record_port_event(const auto&... /*arguments*/) {}
-  void record_observation(std::uint32_t /*nic_index*/,
-                          const transport::RouteObservation& /*observation*/,
+  void record_observation(NicId /*nic*/, const transport::RouteObservation& /*observation*/,
                           Picoseconds /*time*/) {}
   void record_post(const auto&... /*arguments*/) {}
   void record_completion(const auto&... /*arguments*/) {}

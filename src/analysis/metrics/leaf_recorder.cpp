@@ -68,7 +68,7 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
   attach_evidence(chunk_.totals.longest_writes);
   attach_evidence(chunk_.totals.last_writes);
   losses_ = {};
-  chunk_.totals.evidence = evidence_.end_step();
+  chunk_.totals.evidence = evidence_.end_step(next_start_time);
   transfers_.end_step(chunk_.transfer_times);
   incasts_.add_transfer_times(chunk_.transfer_times);
   incasts_.end_step(chunk_.totals);

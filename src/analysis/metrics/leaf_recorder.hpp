@@ -39,7 +39,7 @@ class LeafRecorder {
   [[nodiscard]] ResultChunk end_step(Picoseconds next_start_time);
 
   // Takes what the endpoints observe.
-  [[nodiscard]] EvidenceCollector& get_evidence_collector() { return evidence_; }
+  [[nodiscard]] suspects::EvidenceCollector& get_evidence_collector() { return evidence_; }
 
   // At the sender.
   void record_post(std::uint32_t nic_index, const workload::PlannedWrite& write, Picoseconds time) {
@@ -79,11 +79,9 @@ class LeafRecorder {
     prefetch_line(&progress_[nic_index]);
     throughput_.prefetch_bin(nic_index);
     failover_.prefetch_receiver(nic_index);
-    evidence_.prefetch_nic(nic_index);
   }
   // The same for the placements of the stripe with `header`, once that has been loaded.
   void prefetch_placement(std::uint32_t nic_index, const transport::PacketHeader& header) const {
-    evidence_.prefetch_route(header);
     if (progress_[nic_index].missing_count != 0) {
       losses_.prefetch_filter(header);
     }
@@ -161,7 +159,7 @@ class LeafRecorder {
   TransferTimer transfers_;
   FailoverRecorder failover_;
   IncastTracker incasts_;
-  EvidenceCollector evidence_;
+  suspects::EvidenceCollector evidence_;
   LossTracker losses_;
 };
 

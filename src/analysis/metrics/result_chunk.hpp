@@ -13,7 +13,7 @@
 #include "analysis/metrics/keyed_table.hpp"
 #include "analysis/metrics/link_id.hpp"
 #include "analysis/metrics/write_record.hpp"
-#include "analysis/suspects/path_evidence.hpp"
+#include "analysis/suspects/evidence.hpp"
 #include "analysis/verdicts/placement_series.hpp"
 
 // Mergeable results. Every value is an integer, and every merge is a sum, a minimum, a maximum or a
@@ -267,7 +267,7 @@ struct Totals {
   KeyedTable<std::uint32_t, IncastTotals> incasts;  // By traffic block.
   KeyedTable<PortGroup, PortTotals> ports;
   HashedTable<LinkId, LinkTotals> links;
-  PathEvidence evidence;
+  suspects::Evidence evidence;
   Histogram loss_repair_times;
   std::vector<SlowWrite> longest_writes;  // Sorted by has_longer_duration.
   std::vector<SlowWrite> last_writes;     // Sorted by has_later_completion.

@@ -3,21 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
-#include <utility>
+#include <map>
+#include <numeric>
 
-#include "analysis/suspects/evidence_collector.hpp"
-
-namespace spray::report {
-namespace {
-
-// The range of a coordinate that has `count` values.
-std::pair<std::uint32_t, std::uint32_t> get_range(std::uint32_t coordinate, std::uint32_t count) {
-  return coordinate == Component::kAny ? std::pair(0U, count)
-                                       : std::pair(coordinate, coordinate + 1);
-}
-
-}  // namespace
+namespace spray::suspects {
 
 std::string describe_component(const Component& component) {
   const auto& [target, plane, leaf, spine, nic, host] = component;
@@ -40,185 +29,137 @@ std::string describe_component(const Component& component) {
   }
 }
 
-std::uint32_t ComponentIndex::add_sites(std::uint32_t count, auto make_component) {
-  const auto first_index = static_cast<std::uint32_t>(sites_.size());
-  for (std::uint32_t index = 0; index < count; ++index) {
-    const Component component = make_component(index);
-    sites_.push_back({component, count, static_cast<double>(sum_traffic(component).data_packets)});
-  }
-  return first_index;
-}
-
-ComponentIndex::ComponentIndex(const Scenario& scenario, const Topology& topology,
-                               const metrics::PathEvidence& evidence)
+ComponentIndex::ComponentIndex(const Scenario& scenario, const Topology& topology)
     : topology_(&topology),
-      named_spine_count_(metrics::count_named_spines(scenario)),
-      spine_count_(std::max(named_spine_count_, 1U)),
-      stride_(scenario.fabric.plane_count + 1) {
-  for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
-    leaves_.push_back(&evidence.get_value(leaf));
-  }
+      has_named_spines_(count_named_spines(scenario) != 0),
+      has_several_ports_(scenario.fabric.plane_count > 1 &&
+                         scenario.fabric.nic_ports == NicPorts::kAllPlanes),
+      host_size_(scenario.fabric.nics_per_host),
+      spine_count_(std::max(count_named_spines(scenario), 1U)),
+      stride_(scenario.fabric.plane_count + 1),
+      first_leaf_(kFirstSpine + spine_count_),
+      first_fabric_link_(first_leaf_ + topology.get_leaf_count()),
+      first_nic_(first_fabric_link_ + topology.get_leaf_count() * spine_count_),
+      first_host_(first_nic_ + scenario.fabric.get_nic_count()),
+      site_count_(first_host_ + (host_size_ > 1 ? scenario.fabric.host_count : 0)) {}
+
+Component ComponentIndex::get_component(ComponentId id) const {
+  const SiteId site = get_site(id);
+  const std::uint32_t plane = spans_planes(id) ? Component::kAny : id % stride_ - 1;
   const auto get_spine = [&](std::uint32_t index) {
-    return named_spine_count_ == 0 ? Component::kAny : index % spine_count_;
+    return has_named_spines_ ? index % spine_count_ : Component::kAny;
   };
-  add_sites(1, [](std::uint32_t /*index*/) { return Component{}; });
-  first_spine_ = add_sites(spine_count_, [&](std::uint32_t index) {
-    return Component{.target = FaultTarget::kSpine, .spine = get_spine(index)};
-  });
-  first_leaf_ = add_sites(topology.get_leaf_count(), [](std::uint32_t index) {
-    return Component{.target = FaultTarget::kLeaf, .leaf = index};
-  });
-  first_fabric_link_ =
-      add_sites(topology.get_leaf_count() * spine_count_, [&](std::uint32_t index) {
-        return Component{.target = FaultTarget::kFabricLink,
-                         .leaf = index / spine_count_,
-                         .spine = get_spine(index)};
-      });
-  first_nic_ = add_sites(scenario.fabric.get_nic_count(), [](std::uint32_t index) {
-    return Component{.target = FaultTarget::kNic, .nic = index};
-  });
-  first_host_ = add_sites(
-      scenario.fabric.nics_per_host > 1 ? scenario.fabric.host_count : 0,
-      [](std::uint32_t index) { return Component{.target = FaultTarget::kHost, .host = index}; });
-  used_port_counts_.resize(get_count());
-  for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
-    if (sites_[first_nic_ + nic].traffic == 0.0) {
-      continue;
-    }
-    visit_planes(topology.get_location(nic).plane_mask, [&](std::uint32_t plane) {
-      metrics::RouteEvents port{};
-      port.observer = port.peer = nic;
-      port.plane = static_cast<std::uint8_t>(plane);
-      ++used_port_counts_[0];
-      visit_components(port, [&](std::uint32_t number) { ++used_port_counts_[number]; });
-    });
+  if (site >= first_host_) {
+    return {.target = FaultTarget::kHost, .host = site - first_host_};
   }
-}
-
-Component ComponentIndex::get_component(std::uint32_t number) const {
-  Component component = sites_[number / stride_].component;
-  if (number % stride_ != 0) {
-    component.plane = number % stride_ - 1;
-    component.target =
-        component.target == FaultTarget::kNic ? FaultTarget::kNicLink : component.target;
+  if (site >= first_nic_) {
+    return {.target = spans_planes(id) ? FaultTarget::kNic : FaultTarget::kNicLink,
+            .plane = plane,
+            .nic = site - first_nic_};
   }
-  return component;
+  if (site >= first_fabric_link_) {
+    const std::uint32_t index = site - first_fabric_link_;
+    return {FaultTarget::kFabricLink, plane, index / spine_count_, get_spine(index)};
+  }
+  if (site >= first_leaf_) {
+    return {FaultTarget::kLeaf, plane, site - first_leaf_};
+  }
+  if (site >= kFirstSpine) {
+    return {.target = FaultTarget::kSpine, .plane = plane, .spine = get_spine(site - kFirstSpine)};
+  }
+  return {FaultTarget::kPlane, plane};
 }
 
-double ComponentIndex::count_alternatives(std::uint32_t number) const {
-  const Site& site = sites_[number / stride_];
-  return site.alternative_count * (number % stride_ == 0 ? 1.0 : stride_ - 1);
+double ComponentIndex::count_peers(ComponentId id) const {
+  const std::array first_sites{kFabricSite, kFirstSpine, first_leaf_, first_fabric_link_,
+                               first_nic_,  first_host_, site_count_};
+  const auto* const end = std::ranges::upper_bound(first_sites, get_site(id));
+  return static_cast<double>(*end - *(end - 1)) *
+         (spans_planes(id) || (is_endpoint(get_site(id)) && !has_several_ports_) ? 1 : stride_ - 1);
 }
 
-double ComponentIndex::get_nominal_traffic(std::uint32_t number) const {
-  const Site& site = sites_[number / stride_];
-  const bool has_one_port = site.component.target == FaultTarget::kNic &&
-                            topology_->get_config().nic_ports == NicPorts::kOnePlane;
-  return std::max(site.traffic / (number % stride_ == 0 || has_one_port ? 1.0 : stride_ - 1), 1.0);
+SiteId ComponentIndex::get_link_site(std::uint32_t leaf, std::size_t link_index) const {
+  const std::span<const NicId> nics = topology_->get_leaf_nics(leaf);
+  return link_index < nics.size() ? get_nic_site(nics[link_index])
+                                  : first_fabric_link_ + leaf * spine_count_ +
+                                        static_cast<std::uint32_t>(link_index - nics.size());
 }
 
-bool ComponentIndex::is_on_route(std::uint32_t number, const metrics::RouteEvents& route) const {
-  bool is_found = false;
-  visit_components(route, [&](std::uint32_t other) { is_found = is_found || other == number; });
-  return is_found;
-}
-
-bool ComponentIndex::is_outbound(const Component& component, NicId sender, NicId receiver) const {
-  const std::uint32_t leaf = topology_->get_location(sender).leaf;
+std::vector<ComponentId> ComponentIndex::list_parents(ComponentId id) const {
+  const SiteId site = get_site(id);
+  const Component component = get_component(id);
+  std::vector<SiteId> sites{site};
   if (component.nic != Component::kAny) {
-    return sender == component.nic;
+    sites.push_back(first_leaf_ + topology_->get_location(component.nic).leaf);
+    if (host_size_ > 1) {
+      sites.push_back(first_host_ + component.nic / host_size_);
+    }
+  } else if (is_link(site)) {
+    sites.push_back(first_leaf_ + component.leaf);
+    sites.push_back(kFirstSpine + (site - first_fabric_link_) % spine_count_);
   }
-  if (component.host != Component::kAny) {
-    return sender / topology_->get_config().nics_per_host == component.host;
+  if (site != kFabricSite) {
+    sites.push_back(kFabricSite);
   }
-  return component.leaf == Component::kAny ? sender < receiver : leaf == component.leaf;
+  std::vector<ComponentId> parents;
+  for (const SiteId parent : sites) {
+    if (parent != site && !spans_planes(id) && !is_host(parent)) {
+      parents.push_back(get_id(parent, component.plane));
+    }
+    if (get_id(parent) != id) {
+      parents.push_back(get_id(parent));
+    }
+  }
+  return parents;
 }
 
-void ComponentIndex::visit_links(const Component& component, auto visit) const {
-  const FabricConfig& fabric = topology_->get_config();
-  const auto add_planes = [&](metrics::LinkId link) {
-    for (auto [plane, end] = get_range(component.plane, fabric.plane_count); plane < end; ++plane) {
-      link.plane = static_cast<std::uint8_t>(plane);
-      visit(link);
-    }
-  };
-  if (component.nic != Component::kAny) {
-    add_planes(metrics::make_nic_link(0, component.nic));
-    return;
-  }
-  if (component.host != Component::kAny) {
-    for (std::uint32_t index = 0; index < fabric.nics_per_host; ++index) {
-      add_planes(metrics::make_nic_link(0, component.host * fabric.nics_per_host + index));
-    }
-    return;
-  }
-  for (auto [leaf, leaf_end] = get_range(component.leaf, topology_->get_leaf_count());
-       leaf < leaf_end; ++leaf) {
-    if (component.target == FaultTarget::kFabricLink || component.target == FaultTarget::kSpine) {
-      for (auto [spine, end] = get_range(component.spine, spine_count_); spine < end; ++spine) {
-        add_planes(metrics::make_fabric_link(0, leaf, spine));
-      }
-    } else {
-      for (const NicId nic : topology_->get_leaf_nics(leaf)) {
-        add_planes(metrics::make_nic_link(0, nic));
-      }
-    }
-  }
+bool ComponentIndex::contains(ComponentId parent, ComponentId child) const {
+  return std::ranges::count(list_parents(child), parent) != 0;
 }
 
-std::vector<metrics::LinkId> ComponentIndex::list_links(const Component& component) const {
-  std::vector<metrics::LinkId> links;
-  visit_links(component, [&](metrics::LinkId link) { links.push_back(link); });
+bool ComponentIndex::is_covered(ComponentId parent, std::span<const ComponentId> ids) const {
+  std::map<FaultTarget, double> counts;
+  return !is_host(get_site(parent)) && std::ranges::any_of(ids, [&](ComponentId id) {
+    const Component part = get_component(id);
+    // Only one in all planes is a part of a set of switches, and the uplinks of a leaf or a plane
+    // lack its other links.
+    const bool is_part = contains(parent, id) && (!is_switch_set(parent) || spans_planes(id)) &&
+                         (part.target != FaultTarget::kFabricLink ||
+                          get_component(parent).target == FaultTarget::kSpine) &&
+                         part.target != FaultTarget::kSpine && part.target != FaultTarget::kHost;
+    // All but one of a spine's links are on all its routes.
+    const double part_count = count_peers(id) / count_peers(parent);
+    const bool has_spare = part.target == FaultTarget::kFabricLink && part_count > 3;
+    return is_part && part_count > 1 && ++counts[part.target] >= part_count - (has_spare ? 1 : 0);
+  });
+}
+
+std::vector<SiteId> ComponentIndex::list_inner_links(SiteId site) const {
+  std::vector<SiteId> links;
+  if (site >= first_leaf_ && site < first_fabric_link_) {
+    for (const NicId nic : topology_->get_leaf_nics(site - first_leaf_)) {
+      links.push_back(get_nic_site(nic));
+    }
+  } else if (site >= kFirstSpine && site < first_leaf_) {
+    for (SiteId link = first_fabric_link_ + site - kFirstSpine; link < first_nic_;
+         link += spine_count_) {
+      links.push_back(link);
+    }
+  } else {
+    const SiteId first_link = first_nic_ + (is_host(site) ? (site - first_host_) * host_size_ : 0);
+    links.resize(is_host(site) ? host_size_ : first_host_ - first_nic_);
+    std::iota(links.begin(), links.end(), first_link);
+  }
   return links;
 }
 
-std::uint32_t ComponentIndex::get_leaf(metrics::LinkId link) const {
-  return link.scope == metrics::LinkId::Scope::kNicLink ? topology_->get_location(link.node).leaf
-                                                        : link.node;
+ComponentIndex::RouteLinks ComponentIndex::list_links(const Route& route) const {
+  const std::uint32_t source_leaf = topology_->get_location(route.source).leaf;
+  const std::uint32_t destination_leaf = topology_->get_location(route.destination).leaf;
+  const bool is_local = source_leaf == destination_leaf;
+  return {get_nic_site(route.source), is_local ? kNoSite : get_uplink_site(source_leaf, route),
+          is_local ? kNoSite : get_uplink_site(destination_leaf, route),
+          get_nic_site(route.destination)};
 }
 
-const metrics::LinkOutages& ComponentIndex::get_outages(metrics::LinkId link) const {
-  return leaves_[get_leaf(link)]->outages.get_value(link);
-}
-
-metrics::LinkTraffic ComponentIndex::sum_links(const Component& component) const {
-  metrics::LinkTraffic sum;
-  visit_links(component, [&](metrics::LinkId link) {
-    const std::uint32_t leaf = get_leaf(link);
-    const std::size_t row = link.scope == metrics::LinkId::Scope::kNicLink
-                                ? topology_->get_location(link.node).index
-                                : topology_->get_leaf_nics(leaf).size() + link.spine;
-    if (const auto& traffic = leaves_[leaf]->traffic; !traffic.empty()) {
-      sum.merge(traffic[row * (stride_ - 1) + link.plane]);
-    }
-  });
-  return sum;
-}
-
-// A packet is counted on two links of a switch or a plane.
-metrics::LinkTraffic ComponentIndex::sum_traffic(const Component& component) const {
-  metrics::LinkTraffic sum = sum_links(component);
-  if (component.target == FaultTarget::kLeaf) {
-    sum.data_packets +=
-        sum_links({FaultTarget::kFabricLink, component.plane, component.leaf}).data_packets;
-  }
-  if (component.target == FaultTarget::kLeaf || component.target == FaultTarget::kSpine ||
-      component.target == FaultTarget::kPlane) {
-    sum.data_packets /= 2;
-  }
-  return sum;
-}
-
-// Each end of a route counts a packet on its own links, and a lost packet has only its sender.
-double ComponentIndex::compute_uncounted_share(const Component& component,
-                                               const metrics::RouteEvents& route) const {
-  const bool stays_in_leaf =
-      topology_->get_location(route.observer).leaf == topology_->get_location(route.peer).leaf;
-  if (component.target == FaultTarget::kSpine || component.target == FaultTarget::kPlane ||
-      (component.target == FaultTarget::kLeaf && stays_in_leaf)) {
-    return 0.5;
-  }
-  return is_outbound(component, route.observer, route.peer) ? 0.0 : 1.0;
-}
-
-}  // namespace spray::report
+}  // namespace spray::suspects

@@ -1,19 +1,19 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
-#include "analysis/suspects/path_evidence.hpp"
+#include "analysis/suspects/evidence.hpp"
 #include "base/topology.hpp"
-#include "scenario/scenario.hpp"
 
-namespace spray::report {
+namespace spray::suspects {
 
 // A set of links, with the target and the coordinates of a fault.
 struct Component {
-  // The coordinate does not apply, or the component spans all its values.
+  // The coordinate does not apply, is unknown, or the component spans all its values.
   static constexpr std::uint32_t kAny = UINT32_MAX;
 
   FaultTarget target = FaultTarget::kPlane;
@@ -23,133 +23,169 @@ struct Component {
   NicId nic = kAny;
   std::uint32_t host = kAny;
 
-  bool operator==(const Component&) const = default;
+  auto operator<=>(const Component&) const = default;
 };
 
 // Such as "link (plane 3, leaf 5, spine 9)".
 std::string describe_component(const Component& component);
 
-// Numbers every component that routes can tell apart, and knows their traffic. Each exists in every
-// plane, and once more across all planes: spraying loads the planes alike, so that one stands for
-// congestion. Number 0 is the whole fabric.
-class ComponentIndex {
- public:
-  // The arguments must outlive the index.
-  ComponentIndex(const Scenario& scenario, const Topology& topology,
-                 const metrics::PathEvidence& evidence);
-
-  [[nodiscard]] const Topology& get_topology() const { return *topology_; }
-  [[nodiscard]] std::uint32_t get_count() const {
-    return static_cast<std::uint32_t>(sites_.size()) * stride_;
-  }
-  [[nodiscard]] Component get_component(std::uint32_t number) const;
-  [[nodiscard]] std::uint32_t get_nic_number(NicId nic) const {
-    return (first_nic_ + nic) * stride_;
-  }
-  // Only for hosts with several NICs.
-  [[nodiscard]] std::uint32_t get_host_number(std::uint32_t host) const {
-    return (first_host_ + host) * stride_;
-  }
-  [[nodiscard]] std::uint32_t get_leaf_number(std::uint32_t leaf) const {
-    return (first_leaf_ + leaf) * stride_;
-  }
-  [[nodiscard]] std::uint32_t get_spine_number(std::uint32_t spine) const {
-    return (first_spine_ + spine) * stride_;
-  }
-  // The same component across all planes.
-  [[nodiscard]] std::uint32_t get_all_planes(std::uint32_t number) const {
-    return number - number % stride_;
-  }
-  [[nodiscard]] bool spans_planes(std::uint32_t number) const { return number % stride_ == 0; }
-  [[nodiscard]] PlaneMask get_planes(std::uint32_t number) const {
-    return spans_planes(number) ? ~PlaneMask{0} : PlaneMask{1} << (number % stride_ - 1);
-  }
-  // Only NICs and hosts span the planes.
-  [[nodiscard]] bool is_hardware(std::uint32_t number) const {
-    return !spans_planes(number) || number >= get_nic_number(0);
-  }
-  // How many components have the same kind of coordinates.
-  [[nodiscard]] double count_alternatives(std::uint32_t number) const;
-  // The data packets that it would carry if no sender avoided it. At least 1.
-  [[nodiscard]] double get_nominal_traffic(std::uint32_t number) const;
-  // What its events of `kind` are proportional to: the nominal traffic, or for port events its
-  // cabled ports whose NICs have traffic, since an idle NIC reports none. At least 1.
-  [[nodiscard]] double get_exposure(std::uint32_t number, metrics::EvidenceKind kind) const {
-    return is_port_event(kind) ? std::max(used_port_counts_[number], 1U)
-                               : get_nominal_traffic(number);
-  }
-
-  // Calls `visit` with the number of each component on a route, apart from the whole fabric.
-  void visit_components(const metrics::RouteEvents& route, auto visit) const;
-  [[nodiscard]] bool is_on_route(std::uint32_t number, const metrics::RouteEvents& route) const;
-  // Which of the component's two directions a packet takes.
-  [[nodiscard]] bool is_outbound(const Component& component, NicId sender, NicId receiver) const;
-
-  // The links at which the traffic of `component` is counted.
-  [[nodiscard]] std::vector<metrics::LinkId> list_links(const Component& component) const;
-  [[nodiscard]] const metrics::LinkOutages& get_outages(metrics::LinkId link) const;
-  // The data packets that it did carry.
-  [[nodiscard]] metrics::LinkTraffic sum_traffic(const Component& component) const;
-  // The share of a packet that sum_traffic lacks if the packet was lost on `route`.
-  [[nodiscard]] double compute_uncounted_share(const Component& component,
-                                               const metrics::RouteEvents& route) const;
-
- private:
-  // A component across all planes.
-  struct Site {
-    Component component;
-    std::uint32_t alternative_count;
-    double traffic;
-  };
-
-  // Adds `count` sites, and returns the index of the first.
-  std::uint32_t add_sites(std::uint32_t count, auto make_component);
-  void visit_links(const Component& component, auto visit) const;
-  [[nodiscard]] std::uint32_t get_leaf(metrics::LinkId link) const;
-  [[nodiscard]] metrics::LinkTraffic sum_links(const Component& component) const;
-
-  const Topology* topology_;
-  std::vector<const metrics::LeafEvidence*> leaves_;
-  std::uint32_t named_spine_count_;
-  std::uint32_t spine_count_;  // At least 1.
-  std::uint32_t stride_;       // Numbers for each site.
-  std::vector<Site> sites_;
-  std::vector<std::uint32_t> used_port_counts_;  // By number.
-  std::uint32_t first_spine_ = 0;
-  std::uint32_t first_leaf_ = 0;
-  std::uint32_t first_fabric_link_ = 0;
-  std::uint32_t first_nic_ = 0;
-  std::uint32_t first_host_ = 0;
+// The same in every plane.
+struct Route {
+  NicId source;
+  NicId destination;
+  std::uint32_t spine;  // Can be kNoSpine.
 };
 
-void ComponentIndex::visit_components(const metrics::RouteEvents& route, auto visit) const {
-  visit(route.plane + 1U);
-  // Takes the sites of one kind at both ends of the route.
-  const auto visit_ends = [&](std::uint32_t site, std::uint32_t far_site, bool has_plane = true) {
-    for (;; site = far_site) {
-      visit(site * stride_);
-      if (has_plane) {
-        visit(site * stride_ + route.plane + 1);
-      }
-      if (site == far_site) {
-        return;
-      }
-    }
-  };
-  const std::uint32_t leaf = topology_->get_location(route.observer).leaf;
-  const std::uint32_t far_leaf = topology_->get_location(route.peer).leaf;
-  visit_ends(first_nic_ + route.observer, first_nic_ + route.peer);
-  visit_ends(first_leaf_ + leaf, first_leaf_ + far_leaf);
-  if (const std::uint32_t host_size = topology_->get_config().nics_per_host; host_size > 1) {
-    visit_ends(first_host_ + route.observer / host_size, first_host_ + route.peer / host_size,
-               /*has_plane=*/false);
-  }
-  if (leaf != far_leaf) {
-    const std::uint32_t spine = route.spine == metrics::kNoSpine ? 0 : route.spine;
-    visit_ends(first_fabric_link_ + leaf * spine_count_ + spine,
-               first_fabric_link_ + far_leaf * spine_count_ + spine);
-    visit_ends(first_spine_ + spine, first_spine_ + spine);
-  }
-}
+// The end of a route that a component is at. For a link, that is the packet's direction on it.
+using SideMask = std::uint8_t;
+inline constexpr SideMask kSourceSide = 1;
+inline constexpr SideMask kDestinationSide = 2;
+inline constexpr SideMask kBothSides = kSourceSide | kDestinationSide;
 
-}  // namespace spray::report
+// A site is a position in the topology that every plane has, such as a leaf index. A component is a
+// site in one plane, or in all.
+using SiteId = std::uint32_t;
+using ComponentId = std::uint32_t;
+
+// All that the model knows about the topology: the components and the queues on each route.
+class ComponentIndex {
+ public:
+  static constexpr SiteId kFabricSite = 0;
+  static constexpr SiteId kNoSite = UINT32_MAX;
+  // The links of a route in order, with kNoSite for those that a short route skips. A switch queue
+  // precedes each but the first.
+  static constexpr std::size_t kMaxLinkCount = 4;
+  using RouteLinks = std::array<SiteId, kMaxLinkCount>;
+
+  // `topology` must outlive the index.
+  ComponentIndex(const Scenario& scenario, const Topology& topology);
+
+  [[nodiscard]] const Topology& get_topology() const { return *topology_; }
+  [[nodiscard]] std::uint32_t get_site_count() const { return site_count_; }
+  [[nodiscard]] SiteId get_site(ComponentId id) const { return id / stride_; }
+  [[nodiscard]] ComponentId get_id(SiteId site) const { return site * stride_; }
+  [[nodiscard]] ComponentId get_id(SiteId site, std::uint32_t plane) const {
+    return site * stride_ + plane + 1;
+  }
+  [[nodiscard]] bool spans_planes(ComponentId id) const { return id % stride_ == 0; }
+  [[nodiscard]] PlaneMask get_planes(ComponentId id) const {
+    return spans_planes(id) ? ~PlaneMask{0} : PlaneMask{1} << (id % stride_ - 1);
+  }
+  // NICs and hosts. Any other component that spans the planes is a set of switches or links.
+  [[nodiscard]] bool is_endpoint(SiteId site) const { return site >= first_nic_; }
+  [[nodiscard]] bool is_host(SiteId site) const { return site >= first_host_; }
+  [[nodiscard]] bool is_switch_set(ComponentId id) const {
+    return spans_planes(id) && !is_endpoint(get_site(id));
+  }
+  // 0 for the fabric, 1 for a switch or a host, and kLinkDepth for a link or a NIC.
+  static constexpr int kLinkDepth = 2;
+  [[nodiscard]] int get_depth(SiteId site) const {
+    return site == kFabricSite ? 0 : 1 + (is_link(site) ? 1 : 0);
+  }
+  // The other components that have all links of `id`.
+  [[nodiscard]] std::vector<ComponentId> list_parents(ComponentId id) const;
+  [[nodiscard]] bool contains(ComponentId parent, ComponentId child) const;
+  // Whether `ids` have all parts of one kind of `parent`, such as all its leaves.
+  [[nodiscard]] bool is_covered(ComponentId parent, std::span<const ComponentId> ids) const;
+  // The links of a site that is no link, at which its traffic is counted.
+  [[nodiscard]] std::vector<SiteId> list_inner_links(SiteId site) const;
+  // Whether the site can fail in one direction.
+  [[nodiscard]] bool is_link(SiteId site) const {
+    return site >= first_fabric_link_ && site < first_host_;
+  }
+  [[nodiscard]] Component get_component(ComponentId id) const;
+  // How many components are of the same kind.
+  [[nodiscard]] double count_peers(ComponentId id) const;
+
+  [[nodiscard]] SiteId get_nic_site(NicId nic) const { return first_nic_ + nic; }
+  // `link_index` is as in LeafEvidence.
+  [[nodiscard]] SiteId get_link_site(std::uint32_t leaf, std::size_t link_index) const;
+  [[nodiscard]] RouteLinks list_links(const Route& route) const;
+
+  // A fault acts on each link of its component, and a plane has twice as many on a route between
+  // leaves as on any other.
+  [[nodiscard]] int count_crossings(SiteId site, const Route& route) const {
+    return site == kFabricSite && topology_->get_location(route.source).leaf !=
+                                      topology_->get_location(route.destination).leaf
+               ? 2
+               : 1;
+  }
+
+  // Calls `visit(site, share)` for `link` and the wider sites whose traffic is counted on it. A
+  // packet that is counted on two links of a site has half a share on each.
+  void visit_containing_sites(SiteId link, auto visit) const {
+    visit(link, 1.0);
+    if (!is_endpoint(link)) {
+      visit(kFirstSpine + (link - first_fabric_link_) % spine_count_, 0.5);
+      return;
+    }
+    const NicId nic = link - first_nic_;
+    visit(kFabricSite, 0.5);
+    visit(first_leaf_ + topology_->get_location(nic).leaf, 1.0);
+    if (host_size_ > 1) {
+      visit(first_host_ + nic / host_size_, 1.0);
+    }
+  }
+
+  // Calls `visit(site, sides)` once for each site on `route`.
+  void visit_sites(const Route& route, auto visit) const {
+    const auto visit_ends = [&](SiteId source_site, SiteId destination_site) {
+      if (source_site == destination_site) {
+        visit(source_site, kBothSides);
+      } else {
+        visit(source_site, kSourceSide);
+        visit(destination_site, kDestinationSide);
+      }
+    };
+    const std::uint32_t source_leaf = topology_->get_location(route.source).leaf;
+    const std::uint32_t destination_leaf = topology_->get_location(route.destination).leaf;
+    visit(kFabricSite, kBothSides);
+    visit_ends(first_leaf_ + source_leaf, first_leaf_ + destination_leaf);
+    visit_ends(first_nic_ + route.source, first_nic_ + route.destination);
+    if (host_size_ > 1) {
+      visit_ends(first_host_ + route.source / host_size_,
+                 first_host_ + route.destination / host_size_);
+    }
+    if (source_leaf != destination_leaf) {
+      visit(kFirstSpine + get_spine_index(route), kBothSides);
+      visit_ends(get_uplink_site(source_leaf, route), get_uplink_site(destination_leaf, route));
+    }
+  }
+
+  // Calls `visit(id, sides)` once for each component on `route` in `plane`. Of two components with
+  // the same links, such as a NIC and its only port, only the narrower exists.
+  void visit_components(const Route& route, std::uint32_t plane, auto visit) const {
+    visit_sites(route, [&](SiteId site, SideMask sides) {
+      if (!is_host(site)) {
+        visit(get_id(site, plane), sides);
+      }
+      if (is_host(site) || (is_endpoint(site) ? has_several_ports_ : stride_ > 2)) {
+        visit(get_id(site), sides);
+      }
+    });
+  }
+
+ private:
+  static constexpr SiteId kFirstSpine = 1;
+
+  [[nodiscard]] static std::uint32_t get_spine_index(const Route& route) {
+    return route.spine == kNoSpine ? 0 : route.spine;
+  }
+  [[nodiscard]] SiteId get_uplink_site(std::uint32_t leaf, const Route& route) const {
+    return first_fabric_link_ + leaf * spine_count_ + get_spine_index(route);
+  }
+
+  const Topology* topology_;
+  bool has_named_spines_;
+  bool has_several_ports_;
+  std::uint32_t host_size_;
+  std::uint32_t spine_count_;  // 1 with entropy labels.
+  std::uint32_t stride_;       // Components for each site.
+  SiteId first_leaf_;
+  SiteId first_fabric_link_;
+  SiteId first_nic_;
+  SiteId first_host_;
+  std::uint32_t site_count_;
+};
+
+}  // namespace spray::suspects

@@ -6,15 +6,15 @@
 #include "base/hash.hpp"
 #include "base/topology.hpp"
 
-namespace spray::metrics {
+namespace spray::suspects {
 
 // A route that every epoch and plane selected would seem to have the events of all others.
 std::uint64_t EventSample::hash_route(const RouteEvents& events) const {
   static_assert(kMaxNicCount <= 1U << 24);
   const auto epoch = static_cast<std::uint64_t>(events.first_time.count()) >> initial_epoch_shift_;
-  return mix_bits(
-      (std::uint64_t{events.observer} << 40 | std::uint64_t{events.peer} << 16 | events.spine) ^
-      mix_bits(epoch * kMaxPlaneCount + events.plane));
+  return mix_bits((std::uint64_t{events.source} << 40 | std::uint64_t{events.destination} << 16 |
+                   events.spine) ^
+                  mix_bits(epoch * kMaxPlaneCount + events.plane));
 }
 
 void EventSample::add_events(const RouteEvents& events) {
@@ -100,4 +100,4 @@ void EventSample::merge(const EventSample& other) {
   limit_total_size();
 }
 
-}  // namespace spray::metrics
+}  // namespace spray::suspects

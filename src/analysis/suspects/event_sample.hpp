@@ -6,37 +6,17 @@
 #include "analysis/metrics/keyed_table.hpp"
 #include "base/units.hpp"
 
-namespace spray::metrics {
-
-enum class EvidenceKind : std::uint8_t {
-  kLost,        // The sender declared a data packet lost.
-  kStripeLost,  // The same for many packets of one stripe, which no single link explains.
-  kOutage,  // Also a kLost: nothing was arriving through one of the sender's links on the route.
-  kSpuriousLoss,  // Cancels an earlier loss: the packet arrived after all.
-  kCorrupt,       // It arrived with a corrupt payload.
-  kDuplicate,     // It arrived after another copy, so the sender had given up on one of the two.
-  kLate,          // The sender found it much later than the rest of its stripe.
-  kSkewed,        // A SampledStripe shows it later than is usual for its route.
-  kPortDown,      // A NIC's own port signalled an outage.
-  kPortSlow,      // It sent a packet below the nominal rate.
-};
-inline constexpr std::size_t kEvidenceKindCount =
-    static_cast<std::size_t>(EvidenceKind::kPortSlow) + 1;
-
-constexpr bool is_port_event(EvidenceKind kind) {
-  return kind == EvidenceKind::kPortDown || kind == EvidenceKind::kPortSlow;
-}
+namespace spray::suspects {
 
 // For routes inside a leaf, and for entropy labels.
 inline constexpr std::uint16_t kNoSpine = UINT16_MAX;
 
-// The events of one kind on one route in one epoch. For a port's own events, `peer` is `observer`.
+// The events of one kind on one route in one epoch.
 struct RouteEvents {
-  NicId observer;
-  NicId peer;
+  NicId source;
+  NicId destination;
   std::uint16_t spine;
-  std::uint8_t plane;
-  EvidenceKind kind;
+  std::uint16_t plane;
   std::uint32_t count;
   Picoseconds first_time;
   std::int64_t excess_delay_ns;  // The sum over late packets.
@@ -80,7 +60,9 @@ class EventSample {
 
   [[nodiscard]] std::uint32_t get_epoch_shift() const { return epoch_shift_; }
   // By epoch * kMaxPlaneCount + plane.
-  [[nodiscard]] const KeyedTable<std::uint64_t, Stratum>& get_strata() const { return strata_; }
+  [[nodiscard]] const metrics::KeyedTable<std::uint64_t, Stratum>& get_strata() const {
+    return strata_;
+  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
@@ -103,7 +85,7 @@ class EventSample {
   std::uint16_t initial_epoch_shift_ = 0;
   std::uint32_t max_route_count_ = UINT32_MAX;
   std::uint32_t total_route_limit_ = UINT32_MAX;
-  KeyedTable<std::uint64_t, Stratum> strata_;
+  metrics::KeyedTable<std::uint64_t, Stratum> strata_;
 };
 
-}  // namespace spray::metrics
+}  // namespace spray::suspects

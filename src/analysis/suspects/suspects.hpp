@@ -1,15 +1,13 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 #include <string_view>
 #include <vector>
 
 #include "analysis/suspects/component_index.hpp"
 
-namespace spray::report {
+namespace spray::suspects {
 
-// The worst first.
 enum class Symptom : std::uint8_t { kDown, kFlapping, kLossy, kSlow, kDelayed };
 
 // As in suspects.csv.
@@ -17,7 +15,8 @@ std::string_view get_symptom_name(Symptom symptom);
 
 // One fault, as the endpoints' evidence shows it.
 struct Suspect {
-  std::vector<Component> candidates;  // Several if the routes cannot tell them apart.
+  std::vector<Component> candidates;  // The likeliest first. One if it is confirmed.
+  bool is_confirmed = false;          // No other hypothesis explains its evidence.
   Symptom symptom = Symptom::kLossy;
   Picoseconds first_time = kNever;
   std::uint64_t data_packets = 0;  // Sent on routes through the first candidate.
@@ -27,11 +26,13 @@ struct Suspect {
   double excess_delay_ns = 0.0;  // The mean over the late packets.
   double port_events = 0.0;  // Outages that NICs' own ports signalled, or packets that they slowed.
   std::uint64_t observer_count = 0;
+  // The time for which it was seen, times the share of a NIC's capacity that it then took away.
+  double severity = 0.0;
 };
 
-// The worst first. Reads the nominal fabric and the kind of label from `scenario`, but not its
-// faults.
+// The confirmed ones first, and the most severe of those. Reads the nominal fabric, its cables and
+// the kind of label from `scenario`, but not its faults.
 std::vector<Suspect> find_suspects(const Scenario& scenario, const Topology& topology,
-                                   const metrics::PathEvidence& evidence);
+                                   const Evidence& evidence);
 
-}  // namespace spray::report
+}  // namespace spray::suspects

@@ -54,9 +54,14 @@ function describeSuspectEvidence(suspect) {
       `${formatCount(late, "packet")} late by ${formatTime(suspect.excess_delay_ns)} on average`,
     suspect.port_events > 0 && formatCount(suspect.port_events, "port event"),
   ];
+  const observed = observations.filter(Boolean).join(" and ") || "lost or late control packets";
+  const doubt =
+    suspect.candidates > 1
+      ? "The evidence does not decide between these candidates."
+      : "The evidence does not exclude another cause.";
   return (
-    `${formatCount(suspect.observers, "NIC")} observed ${observations.filter(Boolean).join(" and ")}.` +
-    (suspect.candidates > 1 ? " The routes cannot tell these candidates apart." : "")
+    `${formatCount(suspect.observers, "NIC")} observed ${observed}.` +
+    (suspect.status === "confirmed" ? "" : ` ${doubt}`)
   );
 }
 
@@ -66,7 +71,7 @@ function findSuspects() {
     .slice(0, MAX_SUSPECT_FINDING_COUNT)
     .map((suspect) => [
       `${suspect.symptom[0].toUpperCase()}${suspect.symptom.slice(1)} ${suspect.name}.`,
-      describeSuspectEvidence(suspect),
+      `${suspect.status === "confirmed" ? "Confirmed" : "Candidate"}: ${describeSuspectEvidence(suspect)}`,
     ]);
   if (count > findings.length) {
     findings.at(-1)[1] += ` The table has ${formatCount(count - findings.length, "more suspect")}.`;

@@ -241,6 +241,7 @@ function showSuspects() {
       [
         ["Inspect", (suspect) => suspect.name, true],
         ["Symptom", (suspect) => createElement("span.badge.cause", suspect.symptom), true],
+        ["Status", (suspect) => suspect.status, true],
         ["First seen", (suspect) => formatTime(suspect.first_seen_ns)],
         ["Evidence", describeSuspectEvidence, true],
       ],

@@ -40,12 +40,10 @@ constexpr double kMaxSplitLossRate = 0.2;
 constexpr double kEvidenceBytesPerLoss = 200.0;
 constexpr double kMaxLeafEvidenceSize = 15 << 20;
 constexpr double kMaxEvidenceSize = 60 << 20;
-// The delivery log samples retransmissions at the rate of the planned stripes.
-constexpr double kBytesPerLoggedRetransmission =
-    sizeof(metrics::StripeDeparture) + sizeof(metrics::StripeReceipt);
-constexpr double kBytesPerAnalyzedRetransmission = 160.0;
-constexpr double kRetransmissionsPerLoss = 1.5;
-constexpr double kMaxLoggedLossRate = 1.6;
+// For each byte of the packet logs: during the run, and when they are analyzed after it.
+constexpr double kRunBytesPerLoggedByte = 0.3;
+constexpr double kAnalysisBytesPerLoggedByte = 3.3;
+constexpr double kLogGrowthPerLossRate = 8.0;  // Each retransmission is a stripe of its own.
 constexpr double kThreadBytesPerPacket = 60.0;
 constexpr double kBytesPerRow = 200.0;          // Of writes.csv: the record, then its text.
 constexpr double kBytesPerWatchedBin = 60.0;    // Of throughput.csv, held for a step.
@@ -312,21 +310,11 @@ double estimate_critical_path_size(std::span<const TrafficBlock> blocks) {
   return kBytesPerCriticalPath + kBytesPerCriticalBlock * std::ranges::max(chain_lengths);
 }
 
-// Each retransmission of a random loss is a stripe of its own, and may be lost again.
-double estimate_delivery_log_size(const Model& model) {
-  const std::uint32_t leaf_count = model.topology.get_leaf_count();
-  double packet_count = 0.0;
-  for (std::uint32_t leaf = 0; leaf < leaf_count; ++leaf) {
-    packet_count += estimate_exposed_packet_count(model, leaf);
-  }
-  const double logged_count =
-      kRetransmissionsPerLoss * packet_count *
-      std::expm1(std::min(model.loss_rates.weighted, kMaxLoggedLossRate)) /
-      static_cast<double>(metrics::compute_logging_period(model.scenario, model.environment.plan));
-  return kBytesPerLoggedRetransmission *
-             std::min(logged_count, 1.0 * leaf_count * metrics::kMaxLoggedStripeCount) +
-         kBytesPerAnalyzedRetransmission *
-             std::min<double>(logged_count, metrics::kMaxAnalyzedStripeCount);
+double estimate_packet_log_size(const Model& model) {
+  const double planned_size =
+      suspects::estimate_complete_log_size(model.scenario, model.environment.plan);
+  return std::min(planned_size * (1 + kLogGrowthPerLossRate * model.loss_rates.weighted),
+                  suspects::kPlannedLogSize);
 }
 
 // Of the results of the steps and the faults.
@@ -348,8 +336,7 @@ double estimate_result_size(const Model& model) {
   for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
     bin_count = std::max(bin_count, estimate_bin_count(model, nic));
   }
-  return estimate_summary_size(model) + kBytesPerTotalBin * bin_count +
-         estimate_delivery_log_size(model);
+  return estimate_summary_size(model) + kBytesPerTotalBin * bin_count;
 }
 
 }  // namespace
@@ -412,7 +399,10 @@ std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_coun
   for (std::uint32_t leaf = 0; leaf < leaf_count; ++leaf) {
     size += estimate_leaf_memory_size(model, leaf);
   }
-  return size;
+  const double log_size = estimate_packet_log_size(model);
+  return std::max(size + static_cast<std::uint64_t>(kRunBytesPerLoggedByte * log_size),
+                  estimate_model_memory_size(model) +
+                      static_cast<std::uint64_t>(kAnalysisBytesPerLoggedByte * log_size));
 }
 
 }  // namespace spray::engine

@@ -239,6 +239,7 @@ Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time, Pic
                           .now = now,
                           .has_real_payload = nic::has_real_payload(stripe)},
                          nic, *links_, workspace.remote_packets, workspace.local_packets);
+      nic.handle_departure(stripe, ports_.get_idle_times(index));
     }
     wake_time = get_wake_time(nic, signal);
     SPRAY_CHECK(wake_time > now);

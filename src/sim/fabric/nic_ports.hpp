@@ -74,6 +74,11 @@ class NicPortGroup {
     prefetch_line(get_cable_delays(nic_index));
   }
 
+  // By plane, when the last packet that the NIC has sent leaves its port.
+  [[nodiscard]] Picoseconds* get_idle_times(std::uint32_t nic_index) {
+    return &idle_times_[std::size_t{nic_index} * plane_count_];
+  }
+
   // No link state at a later time has been read.
   [[nodiscard]] Picoseconds get_committed_time() const { return committed_time_; }
 
@@ -100,9 +105,6 @@ class NicPortGroup {
     }
   };
 
-  [[nodiscard]] Picoseconds* get_idle_times(std::uint32_t nic_index) {
-    return &idle_times_[std::size_t{nic_index} * plane_count_];
-  }
   [[nodiscard]] const CableDelay* get_cable_delays(std::uint32_t nic_index) const {
     return &cable_delays_[std::size_t{nic_index} * cable_stride_];
   }

@@ -78,7 +78,7 @@ class BasicSimulatedNic {
     if (result == transport::PlainResult::kRefused) [[unlikely]] {
       return result;
     }
-    recorder_->get_evidence_collector().record_arrival(index_, stripe.header, member,
+    recorder_->get_evidence_collector().record_arrival(stripe.header, member,
                                                        /*is_data=*/true, now);
     if (memory_.place_synthetic_payload(placement, get_member_address(stripe, member.index), now))
         [[likely]] {
@@ -118,8 +118,8 @@ class BasicSimulatedNic {
     const bool is_running = update_host_state(now);
     endpoint_.handle_link_signal(plane, is_up, now);
     if (!is_up) {
-      recorder_->get_evidence_collector().record_port_event(id_, plane,
-                                                            metrics::EvidenceKind::kPortDown, now);
+      recorder_->get_evidence_collector().record_port_event(id_, plane, suspects::PortState::kDown,
+                                                            now);
     }
     down_planes_ = (down_planes_ & ~(PlaneMask{1} << plane)) | PlaneMask{is_up ? 0U : 1U} << plane;
     if (client_ != nullptr) {
@@ -132,8 +132,8 @@ class BasicSimulatedNic {
 
   void handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
     endpoint_.handle_port_backlog(plane, idle_time);
-    recorder_->get_evidence_collector().record_port_event(
-        id_, plane, metrics::EvidenceKind::kPortSlow, idle_time);
+    recorder_->get_evidence_collector().record_port_event(id_, plane, suspects::PortState::kSlow,
+                                                          idle_time);
     if (client_ != nullptr) {
       client_->handle_port_backlog(plane, idle_time);
     }
@@ -168,9 +168,6 @@ class BasicSimulatedNic {
       drain_completions(now);
       drain_observations(now);
       if (has_stripe) {
-        if (transport::is_data_class(stripe.header) && !is_client_packet(stripe.header)) {
-          recorder_->get_evidence_collector().record_sent_data(index_, stripe.header, now);
-        }
         return true;
       }
     } while (now >= ledger_.get_next_post_time());
@@ -178,6 +175,12 @@ class BasicSimulatedNic {
       drain_path_events();
     }
     return false;
+  }
+
+  // Takes the times, by plane, at which the members of `stripe` leave their ports.
+  [[gnu::always_inline]] void handle_departure(const transport::Stripe& stripe,
+                                               const Picoseconds* end_times) {
+    recorder_->get_evidence_collector().record_departure(stripe.header, end_times);
   }
 
   // The labels of the members of `stripe`, which the latest poll_stripe returned. Null if all have
@@ -340,12 +343,12 @@ class BasicSimulatedNic {
       }
       return;
     }
+    const bool is_data = transport::is_data_class(header);
+    recorder_->get_evidence_collector().record_arrival(header, member, is_data, now);
     if (is_client_packet(header)) [[unlikely]] {
       ensure_client_endpoint().handle_packet(header, member, payload.bytes, now);
       return;
     }
-    const bool is_data = transport::is_data_class(header);
-    recorder_->get_evidence_collector().record_arrival(index_, header, member, is_data, now);
     if ((member.marks & transport::PacketMarks::kTrimmed) != 0 && is_data) [[unlikely]] {
       recorder_->record_trimmed_header(index_);
     }
@@ -364,10 +367,10 @@ class BasicSimulatedNic {
       recorder_->record_unplaced_packet(header, member, now);
       if ((member.marks & transport::PacketMarks::kCorruptPayload) != 0) {
         recorder_->get_evidence_collector().record_discarded_packet(
-            header, member.plane, metrics::EvidenceKind::kCorrupt, now);
+            header, member.plane, suspects::EventKind::kCorrupt, now);
       } else if (endpoint_.get_counters().spurious_packets != duplicate_count) {
         recorder_->get_evidence_collector().record_discarded_packet(
-            header, member.plane, metrics::EvidenceKind::kDuplicate, now);
+            header, member.plane, suspects::EventKind::kDuplicate, now);
       }
     }
     drain_observations(now);
@@ -414,7 +417,7 @@ class BasicSimulatedNic {
 
   [[gnu::noinline]] void record_observations(Picoseconds now) {
     while (const auto observation = endpoint_.poll_route_observation()) {
-      recorder_->get_evidence_collector().record_observation(index_, *observation, now);
+      recorder_->get_evidence_collector().record_observation(id_, *observation, now);
     }
   }
 

@@ -1,0 +1,201 @@
+#include "analysis/suspects/interval_search.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "base/hash.hpp"
+#include "base/portable_math.hpp"
+
+namespace spray::suspects {
+namespace {
+
+// Besides the choice of its start, which the events show to within their mean distance.
+constexpr double kIntervalCost = 2.5;
+// No fault treats all its routes alike, so the gain from splitting it grows with its events. So
+// does the cost: a hypothesis pays this times their count^(3/4).
+constexpr double kSizeCost = 0.8;
+constexpr double kMinOutageEventRatio = 16.0;  // To the unaffected packets.
+constexpr int kRefinementCount = 3;
+
+double add_probabilities(double first, double second) { return first + second - first * second; }
+
+double compute_event_probability(const Trial& trial, double probability) {
+  const double own =
+      trial.crossing_count == 2 ? add_probabilities(probability, probability) : probability;
+  return std::min(kMaxProbability, add_probabilities(trial.probability, own));
+}
+
+// The best start of an interval that is still open, less the gains of the trials before it.
+struct OpenInterval {
+  double gain = -HUGE_VAL;
+  std::size_t first_index = 0;
+
+  void consider_start(double start_gain, std::size_t index) {
+    if (start_gain > gain) {
+      *this = {start_gain, index};
+    }
+  }
+};
+
+}  // namespace
+
+double LogCache::compute_log(double value) {
+  auto& [argument, logarithm] =
+      entries_.at(mix_bits(std::bit_cast<std::uint64_t>(value)) % entries_.size());
+  if (argument != value) {
+    argument = value;
+    logarithm = spray::compute_log(value);
+  }
+  return logarithm;
+}
+
+IntervalSearch::IntervalSearch(std::vector<Trial> trials, Exposure exposure, Prior prior,
+                               LogCache& logs)
+    : trials_(std::move(trials)), exposure_(std::move(exposure)), prior_(prior), logs_(&logs) {}
+
+// The Viterbi path of a fault that is either active or not.
+IntervalSearch::Result IntervalSearch::find_intervals(double probability,
+                                                      const Exposure& inner_exposure,
+                                                      Picoseconds flight_time) const {
+  const Picoseconds min_inner_duration = inner_exposure.before.empty() ? kNever : 3 * flight_time;
+  const double hazard = -logs_->compute_log(1 - probability);
+  const double interval_cost =
+      kIntervalCost + prior_.interval_cost +
+      prior_.start_cost_share *
+          compute_log(1 + probability * (exposure_.total + static_cast<double>(trials_.size())));
+  struct Step {
+    double start_gain = 0.0;             // Of an interval that starts here, without its exposure.
+    const Exposure* exposure = nullptr;  // Of the interval that ends here, if one does.
+    std::size_t first_index = 0;
+    double previous_gain = 0.0;  // Of the intervals before it.
+    double gain = 0.0;           // And of those up to it.
+  };
+  std::vector<Step> steps(trials_.size());
+  Result result{.probability = probability};
+  OpenInterval interval;
+  OpenInterval long_interval;
+  std::size_t long_start_count = 0;
+  double event_gain = 0.0;
+  double gain_sum = 0.0;
+  for (std::size_t index = 0; index < trials_.size(); ++index) {
+    const Trial& trial = trials_[index];
+    Step& step = steps[index];
+    step.previous_gain = result.gain;
+    step.start_gain = result.gain - interval_cost - gain_sum;
+    interval.consider_start(step.start_gain + hazard * exposure_.before[index], index);
+    for (; trial.time - trials_[long_start_count].time >= min_inner_duration; ++long_start_count) {
+      long_interval.consider_start(
+          steps[long_start_count].start_gain + hazard * inner_exposure.before[long_start_count],
+          long_start_count);
+    }
+    if (index == 0 || trial.probability != trials_[index - 1].probability ||
+        trial.crossing_count != trials_[index - 1].crossing_count) {
+      event_gain =
+          logs_->compute_log(compute_event_probability(trial, probability) / trial.probability);
+    }
+    gain_sum += event_gain;
+    const auto consider_end = [&](const OpenInterval& open, const Exposure& exposure) {
+      if (const double gain = open.gain + gain_sum - hazard * exposure.through[index];
+          gain > result.gain) {
+        result.gain = step.gain = gain;
+        step.exposure = &exposure;
+        step.first_index = open.first_index;
+      }
+    };
+    consider_end(interval, exposure_);
+    if (long_start_count != 0) {
+      consider_end(long_interval, inner_exposure);
+    }
+  }
+  double event_count = 0.0;
+  for (std::size_t index = trials_.size(); index-- != 0;) {
+    const Exposure* const exposure = steps[index].exposure;
+    const std::size_t first = steps[index].first_index;
+    if (exposure == &inner_exposure && !is_outage(first, index, inner_exposure, flight_time)) {
+      result.gain -= steps[index].gain - steps[first].previous_gain;
+      index = first;
+    } else if (exposure != nullptr) {
+      result.ranges.emplace_back(first, index);
+      result.cost += interval_cost + hazard * (exposure->through[index] - exposure->before[first]);
+      result.interval_cost += interval_cost;
+      const auto count = static_cast<double>(index - first + 1);
+      // A long outage has no misfit: it loses every packet, and its edges do not count.
+      event_count += trials_[index].time - trials_[first].time < min_inner_duration ? count : 0.0;
+      index = first;
+    }
+  }
+  std::ranges::reverse(result.ranges);
+  const double root = std::sqrt(event_count);
+  result.size_cost = prior_.size_cost_share * kSizeCost * root * std::sqrt(root);
+  result.cost += result.size_cost;
+  result.gain -= result.size_cost;
+  return result;
+}
+
+// By expectation maximization, for the intervals of `result`.
+double IntervalSearch::estimate_probability(const Result& result) const {
+  double probability = result.probability;
+  for (int iteration = 0; iteration < kRefinementCount; ++iteration) {
+    double caused_count = 0.0;
+    double packet_count = 0.0;
+    for (const auto& [first, last] : result.ranges) {
+      packet_count += exposure_.through[last] - exposure_.before[first];
+      for (const Trial& trial : std::span(trials_).subspan(first, last - first + 1)) {
+        caused_count +=
+            trial.crossing_count * probability / compute_event_probability(trial, probability);
+        packet_count += trial.crossing_count;
+      }
+    }
+    probability = std::min(caused_count / packet_count, kMaxProbability);
+  }
+  return probability;
+}
+
+IntervalSearch::Result IntervalSearch::fit_outages(const Exposure& inner_exposure,
+                                                   Picoseconds flight_time) const {
+  return find_intervals(kMaxProbability, inner_exposure, flight_time);
+}
+
+// Random events at both ends of a quiet time are none.
+bool IntervalSearch::is_outage(std::size_t first, std::size_t last, const Exposure& inner_exposure,
+                               Picoseconds flight_time) const {
+  const std::span trials = std::span(trials_).subspan(first, last - first + 1);
+  const auto inner_count =
+      static_cast<double>(std::ranges::count_if(trials, [&](const Trial& trial) {
+        return trial.time >= trials.front().time + flight_time &&
+               trial.time <= trials.back().time - flight_time;
+      }));
+  return static_cast<double>(trials.size()) >=
+             kMinOutageEventRatio * (exposure_.through[last] - exposure_.before[first]) ||
+         inner_count >=
+             kMinOutageEventRatio *
+                 std::max(inner_exposure.through[last] - inner_exposure.before[first], 1.0);
+}
+
+IntervalSearch::Result IntervalSearch::fit_random_events() const {
+  // The search starts from one interval with all events, and from shorter ones.
+  const auto count = static_cast<double>(trials_.size());
+  const double lasting_probability = std::min(
+      count / (count + exposure_.through.back() - exposure_.before.front()), kMaxProbability);
+  Result best;
+  for (const double probability : {lasting_probability, std::sqrt(lasting_probability), 0.7}) {
+    Result result = find_intervals(std::min(probability, kMaxProbability));
+    for (int round = 0; round < kRefinementCount && !result.ranges.empty(); ++round) {
+      const double estimate = estimate_probability(result);
+      if (std::abs(estimate - result.probability) < 3e-3 * estimate) {
+        break;
+      }
+      result = find_intervals(estimate);
+    }
+    if (result.gain > best.gain) {
+      best = std::move(result);
+    }
+    if (lasting_probability > 0.5 && probability != lasting_probability) {
+      break;
+    }
+  }
+  return best;
+}
+
+}  // namespace spray::suspects

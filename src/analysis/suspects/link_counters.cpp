@@ -1,0 +1,59 @@
+#include "analysis/suspects/link_counters.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace spray::suspects {
+namespace {
+
+// Without trimming, marks precede an overflow only if a full queue holds this many marked packets.
+constexpr double kMinMarkedPacketCount = 6.0;
+
+}  // namespace
+
+LinkCounters::LinkCounters(const Scenario& scenario, const ComponentIndex& components,
+                           const Evidence& evidence)
+    : scenario_(scenario),
+      components_(components),
+      packet_counts_(components.get_id(components.get_site_count())),
+      marked_counts_(packet_counts_.size()),
+      congested_epochs_(components.get_site_count()) {
+  const std::uint32_t plane_count = scenario.fabric.plane_count;
+  for (const auto& [leaf, leaf_evidence] : evidence) {
+    for (std::size_t index = 0; index < leaf_evidence.traffic.size(); ++index) {
+      const LinkTraffic& traffic = leaf_evidence.traffic[index];
+      const auto plane = static_cast<std::uint32_t>(index % plane_count);
+      const auto add_traffic = [&](SiteId site, double share) {
+        for (const ComponentId id : {components.get_id(site), components.get_id(site, plane)}) {
+          packet_counts_[id] += share * static_cast<double>(traffic.packet_count);
+          marked_counts_[id] += static_cast<float>(traffic.marked_count);
+        }
+      };
+      components.visit_containing_sites(components.get_link_site(leaf, index / plane_count),
+                                        add_traffic);
+    }
+    for (std::size_t index = 0; index < leaf_evidence.congested_epochs.size(); ++index) {
+      congested_epochs_[components.get_link_site(leaf, index)] =
+          leaf_evidence.congested_epochs[index];
+    }
+  }
+}
+
+bool LinkCounters::is_congested(const Route& route, Picoseconds time) const {
+  const FabricConfig& fabric = scenario_.fabric;
+  const double marked_packet_count = (1 - (fabric.ecn_min_share + fabric.ecn_max_share) / 2) *
+                                     fabric.port_buffer_size /
+                                     (scenario_.transport.mtu + kHeaderSize);
+  if (!fabric.trimming && marked_packet_count < kMinMarkedPacketCount) {
+    return true;
+  }
+  // From two epochs before that of `time` to the one after it.
+  const auto epoch = static_cast<int>((time.count() >> get_congestion_epoch_shift(fabric)) % 64);
+  const CongestedEpochs epochs = std::rotl(CongestedEpochs{0xf}, epoch - 2);
+  const ComponentIndex::RouteLinks links = components_.list_links(route);
+  return std::ranges::any_of(std::span(links).subspan(1), [&](SiteId link) {
+    return link != ComponentIndex::kNoSite && (congested_epochs_[link] & epochs) != 0;
+  });
+}
+
+}  // namespace spray::suspects

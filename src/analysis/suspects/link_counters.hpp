@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "analysis/suspects/component_index.hpp"
+
+namespace spray::suspects {
+
+// The leaves' counters, by component.
+class LinkCounters {
+ public:
+  // `scenario` and `components` must outlive it.
+  LinkCounters(const Scenario& scenario, const ComponentIndex& components,
+               const Evidence& evidence);
+
+  // The data packets that were sent into the component, or that came out of it.
+  [[nodiscard]] double get_packet_count(ComponentId id) const { return packet_counts_[id]; }
+  [[nodiscard]] double get_marked_count(ComponentId id) const { return marked_counts_[id]; }
+  // Whether a queue on `route`, in any plane, can have lost packets shortly before `time`.
+  [[nodiscard]] bool is_congested(const Route& route, Picoseconds time) const;
+
+ private:
+  const Scenario& scenario_;
+  const ComponentIndex& components_;
+  std::vector<double> packet_counts_;
+  std::vector<float> marked_counts_;
+  std::vector<CongestedEpochs> congested_epochs_;  // By site.
+};
+
+}  // namespace spray::suspects

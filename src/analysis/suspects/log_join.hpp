@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "analysis/suspects/link_counters.hpp"
+#include "analysis/suspects/observation.hpp"
+#include "analysis/suspects/queue_bounds.hpp"
+
+namespace spray::suspects {
+
+struct JoinedLog {
+  LoggingPeriods periods;
+  std::vector<LoggedStripe> stripes;  // In time order.
+  std::vector<Event> events;
+  BySignal<double> excused_counts{};  // Packets that would be events if no queue explained them.
+};
+
+// Joins the senders' logs with the receivers', and compares each packet's fate with what the queues
+// on its route explain. Uses the nominal rate and the cables' lengths.
+JoinedLog join_logs(const Scenario& scenario, const ComponentIndex& components,
+                    const LinkCounters& counters, const Evidence& evidence);
+
+}  // namespace spray::suspects

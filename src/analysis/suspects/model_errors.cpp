@@ -1,0 +1,118 @@
+#include "analysis/suspects/model_errors.hpp"
+
+#include <algorithm>
+
+#include "analysis/suspects/symptoms.hpp"
+
+namespace spray::suspects {
+namespace {
+
+constexpr double kMinSurvival = 1 - kMaxProbability;
+// An interval with less than this share of a component's events explains none of them.
+constexpr double kMinEventShare = 0.25;
+// A port's own signal outweighs any count of events.
+constexpr double kPortWeight = 1e12;
+
+// With entropy labels, one component stands for several links, and each connection has its own
+// share of the faulty one.
+bool is_pooled(const Component& component) {
+  return (component.target == FaultTarget::kFabricLink ||
+          component.target == FaultTarget::kSpine) &&
+         component.spine == Component::kAny;
+}
+
+BySignal<double> bound_survivals(const Scenario& scenario, const ObservationTable& table,
+                                 const Hypothesis& hypothesis, Cause cause) {
+  const Signal signal = hypothesis.population.signal;
+  BySignal<double> survivals{};
+  survivals.fill(1.0);
+  // Some of its routes can have four times its rate.
+  const double survival = (1 - hypothesis.probability) * (1 - hypothesis.probability);
+  survivals[signal] = survival * survival;
+  if (cause != Cause::kFault) {
+    return survivals;
+  }
+  const bool is_lateness = signal == Signal::kLateData || signal == Signal::kLateControl ||
+                           signal == Signal::kPortSlow || signal == Signal::kReportedLate;
+  const bool is_outage =
+      count_outages(scenario, table, hypothesis) != 0 ||
+      (!is_lateness &&
+       is_pooled(table.get_components().get_component(hypothesis.population.component)));
+  if (is_outage) {
+    survivals[Signal::kLost] = kMinSurvival;
+  }
+  // A queue's delay has no bound, and senders take late packets for lost.
+  if (is_outage || is_lateness) {
+    for (const Signal other :
+         {Signal::kLateData, Signal::kLateControl, Signal::kReportedLost, Signal::kReportedLate}) {
+      survivals[other] = kMinSurvival;
+    }
+  }
+  return survivals;
+}
+
+}  // namespace
+
+ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table,
+                         const Model& model)
+    : table_(table),
+      blur_time_(2 * scenario.fabric.get_unloaded_round_trip() + scenario.fabric.signal_delay +
+                 3 * scenario.fabric.link_rate.compute_serialization_delay(
+                         scenario.fabric.port_buffer_size)) {
+  for (const auto& [component, hypotheses] : model) {
+    Finding& finding = findings_[component];
+    const double event_weight =
+        is_pooled(table.get_components().get_component(component)) ? 1 / kMinEventShare : 1.0;
+    for (const Hypothesis& hypothesis : hypotheses) {
+      const Cause cause = classify_cause(scenario, table, hypothesis);
+      Picoseconds duration{0};
+      if (hypothesis.population.signal == Signal::kPortSlow) {
+        for (const EventId id : hypothesis.events) {
+          duration = std::max(duration, table.get_events()[id].duration);
+        }
+      }
+      finding.influences.push_back(
+          {&hypothesis, duration, bound_survivals(scenario, table, hypothesis, cause)});
+      if (cause == Cause::kFault) {
+        finding.weight +=
+            static_cast<double>(hypothesis.events.size()) *
+            (is_port_signal(hypothesis.population.signal) ? kPortWeight : event_weight);
+      }
+    }
+  }
+}
+
+double ModelErrors::bound_survival(ComponentId component, EventId id) const {
+  const Event& event = table_.get_events()[id];
+  const double weight = findings_.at(component).weight;
+  double survival = 1.0;
+  table_.get_components().visit_components(
+      event.route, event.plane, [&](ComponentId other, SideMask sides) {
+        const auto entry = findings_.find(other);
+        // Of two with one weight, the wider has the lower id.
+        if (entry == findings_.end() ||
+            std::pair{entry->second.weight, component} <= std::pair{weight, other}) {
+          return;
+        }
+        for (const auto& [hypothesis, duration, survivals] : entry->second.influences) {
+          std::size_t near_count = 0;
+          for (auto interval = std::ranges::lower_bound(
+                   hypothesis->intervals, event.time - duration - blur_time_, {}, &Interval::end);
+               interval != hypothesis->intervals.end() &&
+               interval->begin - blur_time_ <= event.time;
+               ++interval) {
+            near_count += interval->event_count;
+          }
+          // A stray interval of a fault says little.
+          const double usual_count = static_cast<double>(hypothesis->events.size()) /
+                                     static_cast<double>(hypothesis->intervals.size());
+          if ((hypothesis->population.sides & sides) != 0 && near_count != 0 &&
+              static_cast<double>(near_count) >= kMinEventShare * std::min(weight, usual_count)) {
+            survival = std::min(survival, survivals[event.signal]);
+          }
+        }
+      });
+  return survival;
+}
+
+}  // namespace spray::suspects

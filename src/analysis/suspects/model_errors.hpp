@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "analysis/suspects/model_search.hpp"
+
+namespace spray::suspects {
+
+// A fault's events begin and end at different times on its routes, at different rates, and with
+// other signals too. The model then has further components for the rest. This bounds what each
+// fault of a model can explain if all those errors are in its favor.
+class ModelErrors {
+ public:
+  // The arguments must outlive it.
+  ModelErrors(const Scenario& scenario, const ObservationTable& table, const Model& model);
+
+  // The least probability that no fault that is better established than `component` causes the
+  // event.
+  [[nodiscard]] double bound_survival(ComponentId component, EventId id) const;
+
+ private:
+  // One hypothesis.
+  struct Influence {
+    const Hypothesis* hypothesis;
+    Picoseconds duration;  // After each of its intervals.
+    BySignal<double> survivals;
+  };
+  struct Finding {
+    double weight = 0.0;  // Its events, or more if it is certain for other reasons.
+    std::vector<Influence> influences;
+  };
+
+  const ObservationTable& table_;
+  Picoseconds blur_time_;  // The most by which an event's time differs from that of its cause.
+  std::map<ComponentId, Finding> findings_;
+};
+
+}  // namespace spray::suspects

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "analysis/suspects/observation.hpp"
+
+// What the transports reported about all their packets, from the leaves' samples.
+namespace spray::suspects {
+
+// The events of the reported signals. A switch has a bounded number in each epoch, so that the
+// burst of a failed one costs no more time than it needs.
+std::vector<Event> list_reported_events(const ComponentIndex& components, const Evidence& evidence);
+
+// On the routes through each component that has any.
+std::unordered_map<ComponentId, double> count_duplicates(const ComponentIndex& components,
+                                                         const Evidence& evidence);
+
+}  // namespace spray::suspects

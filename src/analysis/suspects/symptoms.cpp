@@ -1,0 +1,319 @@
+#include "analysis/suspects/symptoms.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <unordered_set>
+
+#include "analysis/suspects/model_search.hpp"
+
+namespace spray::suspects {
+namespace {
+
+constexpr double kMinOutageProbability = 0.8;
+constexpr std::size_t kMinOutageEventCount = 3;
+constexpr std::size_t kMinDecidingEventCount = 32;
+// Reported losses are an outage if a few round trips lost this share of the nominal traffic.
+constexpr double kMinReportedOutageShare = 0.45;
+constexpr int kBurstRoundTripCount = 3;
+// A queue builds only on a link that is offered at least as much as its counterparts in the other
+// planes. With less than these shares of their traffic, congestion is doubtful, and is refuted.
+constexpr double kMaxDoubtfulLoad = 0.75;
+constexpr double kMaxRefutingLoad = 0.6;
+constexpr std::size_t kMinRefutingEventCount = 8;
+constexpr std::size_t kMaxLossesPerLateEvent = 16;
+constexpr double kMinQueueDelayRatio = 1.4;  // Of the 90th percentile to the 10th.
+// What these symptoms are taken to cost of a link's capacity.
+constexpr double kSlowCapacityShare = 0.5;
+constexpr double kDelayedCapacityShare = 0.05;
+// A delay makes this share of the control packets late, which pass the queue of a slow link.
+constexpr double kMinDelayProbability = 0.85;
+
+double sum_counts(const ObservationTable& table, std::span<const EventId> events) {
+  double count = 0.0;
+  for (const EventId id : events) {
+    count += table.get_events()[id].count;
+  }
+  return count;
+}
+
+// The component's share of its plane's traffic, over that of its site in the other planes.
+double compute_relative_load(const ObservationTable& table, ComponentId id, std::uint32_t plane,
+                             std::uint32_t plane_count) {
+  const ComponentIndex& components = table.get_components();
+  const auto compute_ratio = [&](SiteId site) {
+    const double own_count = table.get_counters().get_packet_count(components.get_id(site, plane));
+    const double site_count = table.get_counters().get_packet_count(components.get_id(site));
+    return (own_count + 1) * (plane_count - 1) / (site_count - own_count + 1);
+  };
+  const SiteId site = components.get_site(id);
+  if (plane_count == 1) {
+    return HUGE_VAL;
+  }
+  return compute_ratio(site) / (site == ComponentIndex::kFabricSite
+                                    ? 1.0
+                                    : std::min(compute_ratio(ComponentIndex::kFabricSite), 1.0));
+}
+
+// Whether reported losses are real, and no queue lost them. A late packet or a lost ACK makes a
+// sender report a loss too, and then causes a duplicate on any route of its connection.
+bool has_unexplained_losses(const ObservationTable& table, const Hypothesis& hypothesis) {
+  const ComponentIndex& components = table.get_components();
+  const ComponentId id = hypothesis.population.component;
+  const bool is_switch_set = components.is_switch_set(id);
+  if (is_switch_set && components.is_link(components.get_site(id))) {
+    return false;
+  }
+  const double false_count =
+      table.count_duplicates(is_switch_set ? components.get_id(ComponentIndex::kFabricSite) : id);
+  double doubtful_count = 0.0;
+  for (const EventId event_id : hypothesis.events) {
+    const Event& event = table.get_events()[event_id];
+    if (event.is_doubtful || table.get_counters().is_congested(event.route, event.time)) {
+      doubtful_count += event.count;
+    }
+  }
+  return 2 * std::max(false_count, doubtful_count) < sum_counts(table, hypothesis.events);
+}
+
+std::size_t count_logged_outages(const Scenario& scenario, const Hypothesis& hypothesis) {
+  if (hypothesis.probability < kMinOutageProbability ||
+      hypothesis.events.size() < kMinOutageEventCount) {
+    return 0;
+  }
+  // Packets that leave together reach the component at different times.
+  const Picoseconds min_gap = scenario.fabric.get_unloaded_round_trip();
+  std::size_t outage_count = 1;
+  for (std::size_t index = 1; index < hypothesis.intervals.size(); ++index) {
+    outage_count +=
+        hypothesis.intervals[index].begin - hypothesis.intervals[index - 1].end > min_gap ? 1 : 0;
+  }
+  return outage_count;
+}
+
+std::size_t count_reported_outages(const Scenario& scenario, const ObservationTable& table,
+                                   const Hypothesis& hypothesis) {
+  const std::span<const Event> events = table.get_events();
+  const std::vector<EventId>& ids = hypothesis.events;
+  const Picoseconds burst_time = kBurstRoundTripCount * scenario.fabric.get_unloaded_round_trip();
+  std::size_t outage_count = 0;
+  Picoseconds outage_end = Picoseconds::min();
+  for (std::size_t first = 0, end = 0; first < ids.size(); first = end) {
+    while (end < ids.size() && events[ids[end]].time < events[ids[first]].time + burst_time) {
+      ++end;
+    }
+    const std::span burst = std::span(ids).subspan(first, end - first);
+    const double nominal_count = table.estimate_nominal_count(hypothesis.population, burst.front());
+    if (burst.size() >= kMinOutageEventCount &&
+        sum_counts(table, burst) >= kMinReportedOutageShare * nominal_count) {
+      outage_count += events[burst.front()].time > outage_end ? 1 : 0;
+      outage_end = events[burst.back()].time + burst_time;
+    }
+  }
+  return outage_count;
+}
+
+// The events of one component's hypotheses.
+struct SignalTotals {
+  std::size_t event_count = 0;
+  double count = 0.0;
+  double uncounted_count = 0.0;  // What the counters lack, since the packets did not arrive.
+  double excess_delay_ns = 0.0;  // The sum.
+  double max_probability = 0.0;
+};
+
+Symptom classify_lateness(const ObservationTable& table, std::span<const Hypothesis> hypotheses,
+                          const BySignal<SignalTotals>& totals) {
+  if (totals[Signal::kPortSlow].event_count != 0) {
+    return Symptom::kSlow;
+  }
+  if (totals[Signal::kLateControl].max_probability >= kMinDelayProbability) {
+    return Symptom::kDelayed;
+  }
+  // A queue gives its packets very different delays.
+  std::vector<float> delays;
+  for (const EventId id : list_events(hypotheses)) {
+    const Event& event = table.get_events()[id];
+    if (event.excess_delay_ns > 0 && event.signal != Signal::kLost) {
+      delays.push_back(event.excess_delay_ns);
+    }
+  }
+  std::ranges::sort(delays);
+  return !delays.empty() &&
+                 delays[delays.size() * 9 / 10] > kMinQueueDelayRatio * delays[delays.size() / 10]
+             ? Symptom::kSlow
+             : Symptom::kDelayed;
+}
+
+// By the most exact signal that has enough events.
+std::size_t count_component_outages(const Scenario& scenario, const ObservationTable& table,
+                                    std::span<const Hypothesis> hypotheses) {
+  BySignal<std::size_t> event_counts{};
+  BySignal<std::size_t> outage_event_counts{};
+  BySignal<const Hypothesis*> largest_outages{};
+  for (const Hypothesis& hypothesis : hypotheses) {
+    const Signal signal = hypothesis.population.signal;
+    event_counts[signal] += hypothesis.events.size();
+    if (count_outages(scenario, table, hypothesis) != 0 &&
+        hypothesis.events.size() > outage_event_counts[signal]) {
+      outage_event_counts[signal] = hypothesis.events.size();
+      largest_outages[signal] = &hypothesis;
+    }
+  }
+  const auto count_signal_outages = [&](Signal signal) {
+    return 3 * outage_event_counts[signal] > event_counts[signal]
+               ? count_outages(scenario, table, *largest_outages[signal])
+               : 0;
+  };
+  const std::size_t logged_count = count_signal_outages(Signal::kLost);
+  const bool is_logged = event_counts[Signal::kLost] >= kMinDecidingEventCount;
+  return std::max({count_signal_outages(Signal::kPortDown), logged_count,
+                   is_logged ? 0 : count_signal_outages(Signal::kReportedLost)});
+}
+
+// Of a lost packet, what the counters of `component` lack because it did not arrive.
+double compute_uncounted_share(const ComponentIndex& components, ComponentId component,
+                               const Event& event) {
+  const FaultTarget target = components.get_component(component).target;
+  double share = target == FaultTarget::kPlane || target == FaultTarget::kSpine ? 0.5 : 0.0;
+  components.visit_components(event.route, event.plane, [&](ComponentId other, SideMask sides) {
+    share = other == component && sides == kDestinationSide ? 1.0 : share;
+  });
+  return event.is_corrupt ? 0.0 : share;
+}
+
+// Of the ports of one NIC on the component.
+double compute_capacity_share(const FabricConfig& fabric, const ComponentIndex& components,
+                              ComponentId id) {
+  const FaultTarget target = components.get_component(id).target;
+  const bool has_one_port = components.spans_planes(id) || fabric.nic_ports == NicPorts::kOnePlane;
+  const bool is_uplink = target == FaultTarget::kFabricLink || target == FaultTarget::kSpine;
+  return 1.0 / (has_one_port ? 1 : fabric.plane_count) / (is_uplink ? fabric.spine_count : 1);
+}
+
+double compute_severity(const Scenario& scenario, const ObservationTable& table,
+                        std::span<const Hypothesis> hypotheses, const Suspect& suspect) {
+  // A port's outage or a link that senders avoid has few events, but lasts between them.
+  const Picoseconds round_trip = scenario.fabric.get_unloaded_round_trip();
+  Picoseconds duration{0};
+  for (const Hypothesis& hypothesis : hypotheses) {
+    Picoseconds sum{0};
+    for (const Interval& interval : hypothesis.intervals) {
+      sum += interval.end - interval.begin + round_trip;
+    }
+    duration = std::max(duration, sum);
+  }
+  const double loss_rate =
+      suspect.lost_packets /
+      std::max({static_cast<double>(suspect.data_packets), suspect.lost_packets, 1.0});
+  const std::array lost_shares{1.0, 1.0, loss_rate, kSlowCapacityShare, kDelayedCapacityShare};
+  return static_cast<double>(duration.count()) *
+         lost_shares.at(static_cast<std::size_t>(suspect.symptom)) *
+         compute_capacity_share(scenario.fabric, table.get_components(),
+                                hypotheses.front().population.component);
+}
+
+}  // namespace
+
+std::string_view get_symptom_name(Symptom symptom) {
+  constexpr std::array<std::string_view, 5> kNames{"down", "flapping", "lossy", "slow", "delayed"};
+  return kNames.at(static_cast<std::size_t>(symptom));
+}
+
+Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
+                     const Hypothesis& hypothesis) {
+  const auto [id, signal, sides] = hypothesis.population;
+  if (signal < Signal::kReportedLost ||
+      (signal == Signal::kReportedLost && has_unexplained_losses(table, hypothesis))) {
+    return Cause::kFault;
+  }
+  // Spraying loads the planes alike, so congestion shows in all of them.
+  if (table.get_components().spans_planes(id)) {
+    return Cause::kCongestion;
+  }
+  const double load = compute_relative_load(
+      table, id, table.get_events()[hypothesis.events.front()].plane, scenario.fabric.plane_count);
+  // A queue is at one port, so only an overloaded switch loses much of its whole traffic.
+  const bool is_switch_outage =
+      !table.get_components().is_link(table.get_components().get_site(id)) &&
+      count_outages(scenario, table, hypothesis) != 0;
+  if (load <= (is_switch_outage ? 1.0 : kMaxRefutingLoad) &&
+      hypothesis.events.size() >= kMinRefutingEventCount) {
+    return Cause::kFault;
+  }
+  return load <= kMaxDoubtfulLoad ? Cause::kUndecided : Cause::kCongestion;
+}
+
+std::size_t count_outages(const Scenario& scenario, const ObservationTable& table,
+                          const Hypothesis& hypothesis) {
+  switch (hypothesis.population.signal) {
+    case Signal::kPortDown:
+      return static_cast<std::size_t>(std::ranges::max(
+          hypothesis.events |
+          std::views::transform([&](EventId id) { return table.get_events()[id].count; })));
+    case Signal::kLost:
+      return count_logged_outages(scenario, hypothesis);
+    case Signal::kReportedLost:
+      return count_reported_outages(scenario, table, hypothesis);
+    default:
+      return 0;
+  }
+}
+
+Suspect describe_fault(const Scenario& scenario, const ObservationTable& table,
+                       std::span<const Hypothesis> hypotheses) {
+  const ComponentIndex& components = table.get_components();
+  const ComponentId component = hypotheses.front().population.component;
+  BySignal<SignalTotals> totals{};
+  const std::size_t outage_count = count_component_outages(scenario, table, hypotheses);
+  for (const Hypothesis& hypothesis : hypotheses) {
+    double& max_probability = totals[hypothesis.population.signal].max_probability;
+    max_probability = std::max(max_probability, hypothesis.probability);
+  }
+  Suspect suspect;
+  bool is_corrupting = false;
+  std::unordered_set<NicId> observers;
+  for (const EventId id : list_events(hypotheses)) {
+    const Event& event = table.get_events()[id];
+    SignalTotals& signal_totals =
+        totals[event.signal == Signal::kReportedCorrupt ? Signal::kReportedLost : event.signal];
+    is_corrupting |= event.is_corrupt;
+    ++signal_totals.event_count;
+    suspect.first_time = std::min(suspect.first_time, event.observation_time);
+    observers.insert(event.route.source);
+    if (event.is_data) {
+      signal_totals.count += event.count;
+      signal_totals.excess_delay_ns += event.count * event.excess_delay_ns;
+      signal_totals.uncounted_count +=
+          event.count * compute_uncounted_share(components, component, event);
+    }
+  }
+  // Both sources can have the same packet. The transports report more than a sampled log has.
+  const auto select_totals = [&](Signal logged, Signal reported) {
+    return totals[totals[reported].event_count > totals[logged].event_count ? reported : logged];
+  };
+  const SignalTotals lost = select_totals(Signal::kLost, Signal::kReportedLost);
+  const SignalTotals late = select_totals(Signal::kLateData, Signal::kReportedLate);
+  suspect.data_packets = static_cast<std::uint64_t>(
+      table.get_counters().get_packet_count(component) + lost.uncounted_count);
+  suspect.lost_packets = lost.count;
+  suspect.late_packets = late.count;
+  suspect.excess_delay_ns = late.excess_delay_ns / std::max(late.count, 1.0);
+  suspect.port_events = totals[Signal::kPortDown].count + totals[Signal::kPortSlow].count;
+  suspect.observer_count = observers.size();
+
+  // The queue of a slow link overflows, and senders give up on late packets.
+  const std::size_t late_event_count = late.event_count + totals[Signal::kLateControl].event_count;
+  const bool is_late = totals[Signal::kPortSlow].event_count != 0 ||
+                       (totals[Signal::kLost].event_count < late_event_count &&
+                        kMaxLossesPerLateEvent * late_event_count > lost.event_count);
+  if (is_late && totals[Signal::kPortDown].event_count == 0 && !is_corrupting) {
+    suspect.symptom = classify_lateness(table, hypotheses, totals);
+  } else if (outage_count != 0) {
+    suspect.symptom = outage_count == 1 ? Symptom::kDown : Symptom::kFlapping;
+  }
+  suspect.severity = compute_severity(scenario, table, hypotheses, suspect);
+  return suspect;
+}
+
+}  // namespace spray::suspects

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+
+#include "analysis/suspects/likelihood.hpp"
+#include "analysis/suspects/suspects.hpp"
+
+// What the hypotheses of the model mean.
+namespace spray::suspects {
+
+enum class Cause : std::uint8_t {
+  kCongestion,  // Or any other cause that is no fault of the component. Never reported.
+  kUndecided,
+  kFault,
+};
+
+Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
+                     const Hypothesis& hypothesis);
+
+// How often the hypothesis has its component lose every packet.
+std::size_t count_outages(const Scenario& scenario, const ObservationTable& table,
+                          const Hypothesis& hypothesis);
+
+// A suspect without candidates, from the `hypotheses` on one component. Requires at least one.
+Suspect describe_fault(const Scenario& scenario, const ObservationTable& table,
+                       std::span<const Hypothesis> hypotheses);
+
+}  // namespace spray::suspects
