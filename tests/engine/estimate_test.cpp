@@ -113,7 +113,7 @@ TEST(EstimateTest, ShortWritesCountWhileTheyAreInFlightTogether) {
                   218),
         std::pair(make_block("writes = 16") + "{ pattern = 'ring', size = '32MB' }", 171),
         std::pair(make_block("writes = 16, window = 1000"), 241),
-        std::pair(make_block("writes = 16, window = 128"), 89),
+        std::pair(make_block("writes = 16, window = 128"), 92),
         std::pair(concurrent_blocks, 204)}) {
     EXPECT_NEAR(estimate_mebibytes(blocks), peak_mebibytes, 0.2 * peak_mebibytes) << blocks;
   }

@@ -40,8 +40,7 @@ constexpr double kMaxSplitLossRate = 0.2;
 constexpr double kEvidenceBytesPerLoss = 200.0;
 constexpr double kMaxLeafEvidenceSize = 15 << 20;
 constexpr double kMaxEvidenceSize = 60 << 20;
-// For each byte of the packet logs: during the run, and when they are analyzed after it.
-constexpr double kRunBytesPerLoggedByte = 0.3;
+// For each byte of the packet logs, whose analysis follows the run.
 constexpr double kAnalysisBytesPerLoggedByte = 3.3;
 constexpr double kLogGrowthPerLossRate = 8.0;  // Each retransmission is a stripe of its own.
 constexpr double kThreadBytesPerPacket = 60.0;
@@ -399,10 +398,9 @@ std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_coun
   for (std::uint32_t leaf = 0; leaf < leaf_count; ++leaf) {
     size += estimate_leaf_memory_size(model, leaf);
   }
-  const double log_size = estimate_packet_log_size(model);
-  return std::max(size + static_cast<std::uint64_t>(kRunBytesPerLoggedByte * log_size),
-                  estimate_model_memory_size(model) +
-                      static_cast<std::uint64_t>(kAnalysisBytesPerLoggedByte * log_size));
+  return std::max(size, estimate_model_memory_size(model) +
+                            static_cast<std::uint64_t>(kAnalysisBytesPerLoggedByte *
+                                                       estimate_packet_log_size(model)));
 }
 
 }  // namespace spray::engine
