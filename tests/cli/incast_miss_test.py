@@ -225,7 +225,7 @@ class SharedLeafIncastTest(IncastTestCase):
         self.assert_within_limits(
             "fabric = { hosts = 56, nics_per_host = 1, nics_per_leaf = 8, spines = 1 }\n"
             f"traffic = [{', '.join(blocks)}]",
-            fair_share_us=[496],
+            fair_share_us=[465],
         )
 
     def test_incasts_share_the_links_of_the_receivers_leaf(self) -> None:
@@ -237,7 +237,7 @@ class SharedLeafIncastTest(IncastTestCase):
         self.assert_within_limits(
             "fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 8, spines = 1 }\n"
             f"traffic = [{', '.join(blocks)}]",
-            fair_share_us=[496],
+            fair_share_us=[456],
         )
 
 
