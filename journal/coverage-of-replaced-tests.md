@@ -13,3 +13,36 @@
 **Fix.** `EventSampleTest.IsBoundedAndIndependentOfHowEventsAreDivided` varies the observer, time and delay again, and checks the merged values. `SymptomAttributionTest` drives `PathHealth` directly.
 
 **Check.** Each of five planted defects (the two of each of the first and last items, and an inverted ECN condition) fails at least one of these tests.
+
+## The store, the verdicts, the lists and the served clock
+
+After 0.3.0 these redesigns changed or deleted 253 test cases. Read against their originals, 15 were weaker. The others are as strict, or follow a documented change of behaviour.
+
+| Weaker cases | What passed unnoticed | Repair |
+| --- | --- | --- |
+| 1 of `ForeignSummaryTest` lost an input | `--resume` accepted a summary of 0.2.0 beside another run's longer writes.csv: the row count had become a lower bound | It must be equal again |
+| 5 of `ReleasedThroughputTest` expected a note instead of a refusal | A truncated throughput.csv of 0.1.0 or 0.2.0 counted as finished | `legacy_rows` compares it with writes.csv, and the rows of all watched NICs with their sum |
+| 2 of `WriteListTest` lost inputs | The rows under a header such as `job,src,dst` were dropped as titles if a complete header followed | A title is refused if it has numbers under two column names of the line above |
+| `ASenderOffersNothingForWritesThatItHasNotPosted` went with its class | The rule still exists, in `RecoveryMeter` | The case is in `RecoveryTest` |
+| `test_rows_that_the_record_counts_are_missing` also removed the workers' copies | Damaged rows beside those copies | The original fault is a second test |
+| 2 of `SlowFailoverTest` checked only the pace | With `--control`, the oversubscribed all-to-all beside a dead link breaks P3: it recovers in 3,965 us. Its digest is that of 0.3.0, whose judge missed it | Judge both with `--control` |
+| 2 of `SharedLeafIncastTest` got one fair-share time of 496 us for all blocks | 0.3.0 judged the worst blocks against 465 and 456 us | Use those times |
+| `FullDiskOverwriteTest` lost its errors on the tables | A sweep's `--overwrite` now deletes the earlier runs before it finds that it cannot write a table | None: the command asked for that deletion, and the old table stays |
+
+`RunDirectory::restart_with_faults` had no test of its own. Removing any of its four calls and assignments that save the faults, drop the checkpoints, drop the rows or save the progress now fails `RunDirectoryTest`.
+
+The last one to eight rows of throughput.csv were removed from 24 random runs whose summaries had the keys of 0.2.0. Every build accepted the 24 whole files. Truncations accepted:
+
+| | 0.3.0 | The record's first version | Now |
+| --- | --: | --: | --: |
+| With writes.csv, of 81 | 0 | 22 | 0 |
+| Without it, of 72 | 0 | 30 | 14 |
+
+The remaining 14 need the traffic plan or report.html, which the store does not read. `--resume` changes no file there, and says that the rows are not verified.
+
+What did not need a repair:
+
+- The explicit limits of the other incast tests under faults equal those in the evidence that 0.3.0 prints for its worst step, apart from the flapping NIC's stall, which now includes the outages. No test became vacuous through `not_tested`.
+- The outside judges are unchanged by default, and `spray` must now agree with them within 0.02 instead of 0.05.
+- Bytes appended to a killed run's CSV file are lost at a resume. 0.3.0 truncated them too.
+- A list row with the header's field count is read as written, so `1,9,131,072,0` under five columns is 131 bytes, where 0.3.0 refused it. That is the documented price of the two rules.

@@ -32,7 +32,8 @@ The sweep's store takes a number of runs, a function that loads each scenario, a
 - `--resume` with an edited `DIR/scenario.toml` of an unfinished run computes the edited scenario, and keeps the old rows. 0.3.0 refused it.
 - The `*.partial` files of 0.1.0 and 0.2.0 are left in place.
 - For finished runs of 0.1.0 and 0.2.0, 334 lines rebuilt the traffic plan and read report.html to detect a truncated throughput.csv, and still missed 57 of
-  2,586 truncations. Two bounds from summary.json remain. They miss more: any truncation of a watched NIC's rows, or of the partial placements of failed writes.
+  2,586 truncations. Two bounds from summary.json missed any truncation of a watched NIC's rows, or of the partial placements of failed writes, so the bounds from writes.csv
+  [came back](coverage-of-replaced-tests.md#the-store-the-verdicts-the-lists-and-the-served-clock).
   A resume changes none of these files either way, and now says that they are not verified.
 
 ## Measured

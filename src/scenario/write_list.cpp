@@ -174,6 +174,19 @@ bool is_comment(std::string_view line, const ListHeader& header, const ListRowRe
   return true;
 }
 
+// Whether `line` has as many fields as `title`, and numbers under two or more column names.
+bool is_row_of_title(std::string_view line, std::string_view title) {
+  const Fields names = split_line(title, find_separator(title));
+  const Fields fields = split_line(line, find_separator(line));
+  std::size_t number_count = 0;
+  for (std::size_t index = 0; index < names.size() && names.size() == fields.size(); ++index) {
+    if (starts_with_number(fields[index])) {
+      number_count += std::ranges::count(kColumnNames, normalize_column_name(names[index]));
+    }
+  }
+  return number_count >= 2;
+}
+
 // Removes the lines up to and including the header from `text`. A title may name columns too.
 ListHeader pop_header(std::string_view& text, ListRowReader& reader) {
   std::vector<std::string_view> titles;
@@ -204,11 +217,13 @@ ListHeader pop_header(std::string_view& text, ListRowReader& reader) {
         "separate the fields with commas",
         quote_text(titles.back()), header->field_count, fmt::join(kColumnNames, ", ")));
   }
-  // A sort by a column of labels puts rows above the header.
+  // A sort by a column of labels puts rows above the header, and so does a concatenation with a
+  // list whose header lacks a column.
   for (std::size_t index = 0; index + 1 < titles.size(); ++index) {
     reader.set_line_number(index + 1);
     if (!is_comment(titles[index], *header, reader) &&
-        resembles_row(split_line(titles[index], header->separator), *header)) {
+        (resembles_row(split_line(titles[index], header->separator), *header) ||
+         (index != 0 && is_row_of_title(titles[index], titles[index - 1])))) {
       reader.throw_error(fmt::format("row {} comes before the header {}", quote_text(titles[index]),
                                      fmt::join(kColumnNames, ",")));
     }

@@ -9,9 +9,9 @@
 #include "base/archive.hpp"
 #include "base/error.hpp"
 #include "scenario/quantity.hpp"
-#include "scenario/text.hpp"
 #include "scenario/writer.hpp"
 #include "store/directory.hpp"
+#include "store/legacy_rows.hpp"
 #include "store/names.hpp"
 #include "store/saved_scenario.hpp"
 
@@ -139,36 +139,10 @@ Record infer_record_from_scenario(const AnchoredPath& directory, const json& sum
   return record;
 }
 
-// The rows and the bytes of `nic` "all" in a CSV file, whichever separator it has by now.
-struct RowTotals {
-  std::uint64_t row_count = 0;
-  std::uint64_t placed_size = 0;
-};
-
-RowTotals sum_rows(const File& file) {
-  constexpr std::size_t kReadSize = std::size_t{1} << 20;
-  RowTotals totals;
-  for (std::uint64_t offset = 0; offset < file.get_size();) {
-    std::string text = file.read_text(offset, kReadSize);
-    if (const std::size_t index = text.rfind('\n');
-        text.size() == kReadSize && index != std::string::npos) {
-      text.resize(index + 1);
-    }
-    offset += std::max<std::size_t>(text.size(), 1);
-    for (const std::string_view line : split_tokens(text, "\r\n")) {
-      ++totals.row_count;
-      if (line.find("all") != std::string_view::npos) {
-        const std::vector<std::string_view> cells = split_tokens(line, ",;\t\".");
-        const auto nic = std::ranges::find(cells, "all");
-        totals.placed_size += cells.end() - nic > 1 ? parse_decimal(nic[1]).value_or(0) : 0;
-      }
-    }
-  }
-  return totals;
-}
-
-// 0.3.0 stored the files' sizes. Earlier summaries only give lower bounds.
-bool contradicts_summary(const AnchoredPath& path, const std::string& name, const json& summary) {
+// 0.3.0 stored the files' sizes.
+bool contradicts_summary(const AnchoredPath& directory, const std::string& name,
+                         const json& summary) {
+  const AnchoredPath path = directory / name;
   const json& run = summary.at("run");
   if (run.contains("csv_bytes")) {
     if (!run["csv_bytes"].contains(name)) {
@@ -179,10 +153,8 @@ bool contradicts_summary(const AnchoredPath& path, const std::string& name, cons
                ? !has_fingerprint(path, {size, parse_checksum(run["csv_checksums"].at(name))})
                : File(path, O_RDONLY).get_size() < size;
   }
-  const RowTotals totals = sum_rows(File(path, O_RDONLY));
-  const json& writes = summary.at("writes");
-  return name == kWritesName ? totals.row_count <= writes.at("csv_rows")
-                             : totals.placed_size < writes.at("ok_bytes");
+  return name == kWritesName ? has_wrong_write_count(directory, summary)
+                             : lacks_throughput_rows(directory, summary);
 }
 
 }  // namespace
@@ -213,7 +185,7 @@ Record infer_run_record(const AnchoredPath& directory, const json& summary) {
 bool check_inferred_rows(const AnchoredPath& directory, const json& summary) {
   for (const char* name : {kWritesName, kThroughputName}) {
     if (!read_regular_file(directory / name, 1).empty() &&
-        contradicts_summary(directory / name, name, summary)) {
+        contradicts_summary(directory, name, summary)) {
       throw_changed_result_error(name);
     }
   }

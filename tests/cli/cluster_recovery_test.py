@@ -321,6 +321,12 @@ class SlowCoordinatorLossTest(ClusterTestCase):
         self.assert_undisturbed_results(coordinator, 0)
         self.assertIn("recomputing every step from time 0", coordinator.log)
 
+    def test_damaged_rows_beside_the_workers_copies_of_the_results(self) -> None:
+        self.cut_power_after_checkpoint()
+        self.write_file("out/writes.csv", "step")
+        self.assert_undisturbed_results(self.resume_on_three_workers(), 0)
+        self.assertEqual(self.read_file("out/replaced-1/writes.csv"), "step")
+
     def test_every_copy_is_corrupt(self) -> None:
         self.cut_power_after_checkpoint()
         self.corrupt_images("state*")

@@ -227,28 +227,42 @@ class ReleasedResultsTest(StoredResultsTest):
 
 
 class ReleasedLastRowTest(FixtureTestCase):
-    """0.1.0 and 0.2.0 stored no file sizes, so not every truncation contradicts their summary."""
+    """0.1.0 and 0.2.0 stored no file sizes, so only their other files can prove a truncation."""
 
-    def test_resume_changes_nothing_and_reports_unverified_rows(self) -> None:
+    def check_truncations(self, *removed_counts: int) -> None:
+        """Also removes every row but the header."""
         arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
+        status = min(1, self.read_summary("out")["writes"]["failed"])
+        message = self.run_spray(*arguments, expected_status=status)
+        self.assertIn("CSV files are not verified", message)
+        lines = self.read_file("out/throughput.csv").splitlines(keepends=True)
+        for removed_count in (*removed_counts, len(lines) - 1):
+            self.write_file("out/throughput.csv", "".join(lines[:-removed_count]))
+            expected_files = self.read_output_files()
+            self.assertIn("throughput.csv differs", self.run_spray(*arguments, expected_status=2))
+            self.assert_output_files(expected_files)
+        shutil.rmtree(self.directory / "out")
+
+    def test_resume_refuses_a_truncation_that_another_csv_file_or_row_proves(self) -> None:
         for self.fixture_directory in (RELEASE_DIRECTORY, SECOND_RELEASE_DIRECTORY):
-            for name in ("watched-list", "watched-all", "failed-writes", "failed-last-step"):
-                shutil.rmtree(self.directory / "out", ignore_errors=True)
+            for name in ("watched-all", "failed-writes"):
                 self.copy_fixture(name)
-                status = min(1, self.read_summary("out")["writes"]["failed"])
-                lines = self.read_file("out/throughput.csv").splitlines(keepends=True)
-                for line_count in (len(lines), len(lines) - 1, 1):
-                    self.write_file("out/throughput.csv", "".join(lines[:line_count]))
-                    expected_files = self.read_output_files()
+                self.check_truncations(1, 2)
 
-                    if line_count == 1:
-                        message = self.run_spray(*arguments, expected_status=2)
-                        self.assertIn("throughput.csv differs", message)
-                    else:
-                        message = self.run_spray(*arguments, expected_status=status)
-                        self.assertIn("CSV files are not verified", message)
+    def test_without_write_rows_only_the_summary_proves_a_truncation(self) -> None:
+        for self.fixture_directory in (RELEASE_DIRECTORY, SECOND_RELEASE_DIRECTORY):
+            for name in ("watched-list", "failed-last-step"):
+                self.copy_fixture(name)
+                self.check_truncations()
 
-                    self.assert_output_files(expected_files)
+    def test_write_rows_prove_a_truncation_of_a_watched_nics_rows(self) -> None:
+        scenario = str(SECOND_RELEASE_DIRECTORY / "watched-list/scenario.toml")
+        self.run_spray("run", scenario, "--output=out", "--set=output.writes=true", "--threads=1")
+        summary = {**self.read_summary("out"), "run": {"version": "0.2.0"}}
+        self.write_file("out/summary.json", json.dumps(summary))
+        (self.directory / "out/.spray-run").unlink()
+
+        self.check_truncations(1, 2, 3, 4)
 
     def test_resume_refuses_a_writes_file_without_its_last_row(self) -> None:
         self.fixture_directory = SECOND_RELEASE_DIRECTORY

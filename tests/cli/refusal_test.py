@@ -104,7 +104,7 @@ class ForeignSummaryTest(UserFilesTestCase):
         self.run_spray(*RUN, "--set=job.steps=1")
         summary = self.read_summary("out")
         summary["run"] = {"version": "0.2.0"}
-        for option in ("--seed=5", "--set=job.steps=2"):
+        for option in ("--seed=5", "--set=job.steps=2", "--set=traffic.writes=2"):
             arguments = (*RUN, "--set=job.steps=1", option)
             self.run_spray(*arguments, "--overwrite")
             self.write_file("out/summary.json", json.dumps(summary))

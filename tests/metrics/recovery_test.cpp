@@ -135,6 +135,9 @@ Recovery measure_all_to_all_tail(const std::vector<NicId>& finished_sources, dou
     record_write(model, recorder, index, 0us,
                  std::ranges::count(finished_sources, source) != 0 ? 300us : 200ms);
   }
+  for (std::uint32_t index = 3; index < model.plan.get_incoming_count(0); ++index) {
+    record_write(model, recorder, index, 200ms, 250ms);  // Of a dependent block.
+  }
   return recorder.end_step(300ms).totals.faults.get_value(0).recovery;
 }
 
@@ -176,6 +179,15 @@ TEST(RecoveryTest, AllowsASenderTheLesserOfAnEqualAndAWeightedShare) {
     EXPECT_EQ(measure_all_to_all_tail({1, 2}, 0.97 * share, model).duration, 281us) << seed;
   }
   EXPECT_EQ(orders.size(), 2);
+}
+
+TEST(RecoveryTest, ASenderOffersNothingForWritesThatItHasNotPosted) {
+  const MeasuredScenario model(std::string(test::kSmallRing).append(kSenderLinkDown),
+                               {"traffic.0={name='first', pattern='all-to-all', size='64MiB'}",
+                                "traffic.1={after='first', pattern='all-to-all', size='64MiB'}"});
+  // NIC 3 has posted one of its six writes to NIC 0: 85% of that share is 12.4% of the line rate.
+  EXPECT_EQ(measure_all_to_all_tail({1, 2}, 0.125, model).duration, 0us);
+  EXPECT_EQ(measure_all_to_all_tail({1, 2}, 0.123, model).duration, 281us);
 }
 
 // NIC 0 gets a ring's 20 MB at the line rate, which takes 203 us, and then nothing until 600 us.

@@ -214,7 +214,12 @@ TEST(WriteListTest, ATitleMayNameColumns) {
   // The row above the second header must not be dropped as a title.
   expect_refusals("list.txt:2: row .* comes before the header",
                   {"src,dst,size,start_ns\n0,9,1MiB,0\n" + std::string(kCleanList),
-                   "src,dst,bytes\n0,9,4KiB\n" + std::string(kCleanList)});
+                   "src,dst,bytes\n0,9,4KiB\n" + std::string(kCleanList),
+                   // Its own header has other columns, or another separator.
+                   "job,src,dst\na,1,9\n" + std::string(kCleanList),
+                   "job;dst;src;size\na;9;0;4KiB\n" + std::string(kCleanList),
+                   "src,dst,bytes\n0;9;4KiB\n" + std::string(kCleanList),
+                   "job src dst size\na 1 9 5\n" + std::string(kCleanList)});
 }
 
 TEST(WriteListTest, RefusesRowAcrossPlanes) {
