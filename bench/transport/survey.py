@@ -35,8 +35,11 @@ class Trial(NamedTuple):
     value: float
 
 
-def parse_options(description: str | None) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=description)
+def parse_options(
+    description: str | None, parser: argparse.ArgumentParser | None = None
+) -> argparse.Namespace:
+    """`parser` may have further arguments."""
+    parser = parser or argparse.ArgumentParser(description=description)
     parser.add_argument("--program", default="build/bin/spray")
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--seeds", type=int, default=200, help="the number of seeds")

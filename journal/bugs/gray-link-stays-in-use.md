@@ -10,4 +10,4 @@ Script: `transport/known-B7-gray-link-in-use`. The project's own case table had 
 
 The third is [fixed](lossy-plane-forgotten.md). The test of the first contradicts `LossyPortIsFasterThanADeadOne`: a port that is left at once cannot be faster than a dead one.
 
-Expected failures: both tests of `KnownIssueGrayLinkTest`.
+Most senders with entropy labels now [leave the link](../loss-tests.md#entropy-labels-and-a-gray-link), and the NIC link has a bound on the step time instead. The slowest sender remains in `KnownIssueGrayLinkTest`.

@@ -9,5 +9,5 @@
 - **Survey.** 294 random degraded components under six steps: 18 runs are over 2% faster, by up to 31%, and 3 slower, by up to 4%. This includes the [fix for one-way failures](one-way-failure-retires-port.md).
 - **What failed.** The first version tested every lossy port. An all-to-all beside a corrupting leaf took 708 us instead of 689, a permutation beside a leaf at 1 Gbit/s up to 1,054 instead of 818, and one step of an incast into such a port 6.9 ms instead of 3.1. Ports with an excess delay, and peers with many senders, are therefore not tested. A limit on the NIC's own count of penalties did not help the incast, whose senders have one each.
 - **Wrong guess.** I thought that the NICs must share what they learn. [The earlier attempt](gray-link-stays-in-use.md) only slowed the expiry.
-- **Open.** A link's hold-down still ends during idle time. Beside a spine that drops 30%, the same steps take 32 to 36 us, against 21 without a fault.
-- **Tests.** `LaterStepTest.LossyPlaneIsStillAvoidedAfterIdleTime` and `RepairedLossyPlaneIsUsedAgain`. Expected failure: `KnownIssueLaterStepTest`.
+- **Open then,** and [fixed since](../loss-tests.md). A link's hold-down still ends during idle time. Beside a spine that drops 30%, the same steps take 32 to 36 us, against 21 without a fault.
+- **Tests.** `LaterStepTest.LossyPlaneIsStillAvoidedAfterIdleTime` and `RepairedLossyPlaneIsUsedAgain`. 

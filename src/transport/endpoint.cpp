@@ -103,6 +103,9 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
     report_leaf_demands(now);
   }
 
+  if (health_.get_test_deadline() <= now) [[unlikely]] {
+    health_.run_tests(nic_, now);
+  }
   if (leaf_arbiter_.get_reply_time() <= now) {
     leaf_arbiter_.send_replies(nic_, now);
   }
@@ -146,6 +149,9 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
     leaf_arbiter_.record_traffic();
   }
   if (nic_.control_packets.is_empty()) {
+    if (const PlaneMask planes = receiver_.take_silent_planes(); planes != 0) [[unlikely]] {
+      health_.record_silent_ports(nic_, planes, now);
+    }
     receiver_.announce_planes(nic_, health_, now);
     receiver_.announce_grants(nic_, health_, now);
   }

@@ -20,7 +20,8 @@ namespace spray::transport {
 // The driver passes each input with a time that never decreases. Whenever get_next_deadline() is
 // not later than the current time, it calls poll_stripe until that returns false, and sends each
 // member on its plane's port in FIFO order. Completions can appear after any call that takes `now`.
-// An endpoint with nothing outstanding has no deadline; a new one allocates nothing.
+// An endpoint with nothing outstanding has no deadline once its loss tests have ended; a new one
+// allocates nothing.
 class Endpoint {
  public:
   // `profile` must outlive the endpoint.
@@ -228,7 +229,7 @@ inline bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
           ? Picoseconds{0}
           : std::min({receiver_.get_next_deadline(*nic_.profile), sender_.get_next_timer_time(),
                       sender_.get_next_send_time(), leaf_arbiter_.get_reply_time(),
-                      held_probes_.get_next_deadline()});
+                      held_probes_.get_next_deadline(), health_.get_test_deadline()});
 }
 
 }  // namespace spray::transport

@@ -50,7 +50,7 @@ struct NicContext {
     PacketHeader& header = queue_control_packet(PacketKind::kProbe, destination, planes, label);
     header.probe = {.send_time_ps = now.count(),
                     .congestion_age_ps = 0,
-                    .tested_nic_code = 0,
+                    .test_id = 0,
                     .reply_plane_code = 0,
                     .request_plane_code = 0};
     return header;

@@ -50,7 +50,10 @@ struct HeaderFlags {
   static constexpr std::uint8_t kHasCongestionAge = 0x40;  // Probe reply.
   static constexpr std::uint8_t kIsRouteDown =
       0x80;  // Loss report or notice: no probe is answered.
-  static constexpr std::uint8_t kRequestsPause = 0x80;  // Probe of a silent peer: see DataPause.
+  static constexpr std::uint8_t kIsLossConfirmed =
+      0x40;                                              // Notice: the link has failed a loss test.
+  static constexpr std::uint8_t kIsLinkRestored = 0x20;  // Notice: the link has passed one.
+  static constexpr std::uint8_t kRequestsPause = 0x80;   // Probe of a silent peer: see DataPause.
   // Probe of a silent peer: the reply goes on up to kMaxStripeSize planes, or on two of a host.
   static constexpr std::uint8_t kRequestsCopies = 0x40;
   static constexpr std::uint8_t kRequestsHeldReply = 0x20;  // Probe: see HeldProbes.
@@ -154,8 +157,7 @@ struct ProbeFields {
   // In a reply with kHasCongestionAge: the time since its source last acknowledged new bytes with
   // an ECN mark, from any sender.
   std::int64_t congestion_age_ps;
-  // One more than the NIC whose lossy port the probe tests, or 0; echoed in the reply.
-  std::uint32_t tested_nic_code;
+  std::uint32_t test_id;  // Of a LossTester, or 0; echoed in the reply.
   // One more than the plane of a second reply on a fabric, or 0; echoed only in that reply.
   std::uint16_t reply_plane_code;
   // In a reply on another plane than its probe's: one more than that plane. Otherwise 0.

@@ -540,11 +540,12 @@ SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const 
     // The short stripes of many paced senders meet queues that differ by chance.
     const bool compares_marks = 2 * count_bits(ack.stripe_planes) > nic.profile->stripe_size ||
                                 !senders_.has_many_senders(*nic.profile);
-    port_weights_.record_report(
+    silent_planes_ |= port_weights_.record_report(
         *nic.profile,
         {.arrived = get_member_planes(ack.stripe_planes, ack.arrived),
          .marked = compares_marks ? get_member_planes(ack.stripe_planes, ack.marked) : 0,
-         .trimmed = get_member_planes(ack.stripe_planes, ack.trimmed)});
+         .trimmed = get_member_planes(ack.stripe_planes, ack.trimmed),
+         .has_several_senders = senders_.get_sender_count() > 1});
   }
   if (nic.profile->balances_planes() && ack.status == static_cast<std::uint8_t>(WriteStatus::kOk)) {
     ack.avoid_late_planes(*nic.profile, now);

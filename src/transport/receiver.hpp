@@ -65,6 +65,8 @@ class Receiver {
                             : acks_.get_oldest().open_time + profile.ack_delay + extra_ack_delay_;
   }
 
+  // The ports that have stopped receiving data since the last call.
+  [[nodiscard]] PlaneMask take_silent_planes() { return std::exchange(silent_planes_, 0); }
   // After a port is retired or restored, each call queues an ACK for one more active sender.
   void announce_planes(NicContext& nic, const PathHealth& health, Picoseconds now) {
     if (health.get_advertised_planes(nic) != announced_planes_ || announcement_slot_ != kNoIndex)
@@ -99,7 +101,8 @@ class Receiver {
     archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
             next_expiry_time_, trim_share_, mark_share_, next_ack_plane_, announced_planes_,
             announcement_slot_, next_announcement_time_, reduced_senders_, port_weights_);
-    archive(rejections_, started_writes_, boot_count_, slots_, retransmission_slots_);
+    archive(rejections_, started_writes_, boot_count_, slots_, retransmission_slots_,
+            silent_planes_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
   }
@@ -203,6 +206,7 @@ class Receiver {
   Picoseconds next_announcement_time_{0};
   RingQueue<NicId> reduced_senders_;  // Those with RateGranter::Entry::has_reduced_grant.
   PortWeights port_weights_;
+  PlaneMask silent_planes_ = 0;
   Pool<Delivery> deliveries_;
   SequenceTracker tracker_;
   FlatMap<Region> regions_;

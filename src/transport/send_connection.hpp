@@ -50,6 +50,12 @@ struct alignas(16) SendConnection {
     return liveness.is_flapping() ? std::max(count, kFlapAllowance) - kFlapAllowance : count;
   }
 
+  // A route whose probe was slow takes one packet, until that arrives or a faster route answers.
+  [[nodiscard]] bool awaits_route() const {
+    return liveness.is_silent() ||
+           (paths.has_verified_route && paths.is_verified_route_slow && flight.packet_count != 0);
+  }
+
   // Whether fewer than half of the packets from `sequence` on can still be in flight.
   [[nodiscard]] bool is_overtaken(std::uint32_t sequence) const {
     return compute_distance(sequence, writes.get_next_sequence()) > 2 * flight.packet_count;

@@ -266,7 +266,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   const bool is_paced = connection.is_uplink_paced;
   const std::uint32_t max_count =
       std::min(count_next_packets(profile, connection, writes_, lost_stripe), limit.packet_count);
-  if (max_count == 0 || connection.liveness.is_silent() ||
+  if (max_count == 0 || connection.awaits_route() ||
       (lost_stripe == nullptr && must_hold_new_data(profile, connection_index))) {
     return Turn::kBlocked;
   }

@@ -151,6 +151,12 @@ class SlowFailoverTest(FailoverTestCase):
     def test_oversubscribed_all_to_all_beside_a_dead_link(self) -> None:
         self.assert_pace_holds(OVERSUBSCRIBED, 1)
 
+    def test_incast_on_two_planes_beside_a_dead_fabric_link(self) -> None:
+        self.assert_promise_holds(INCAST_ON_TWO_PLANES, 260, 1260, 2260)
+
+    def test_silent_one_way_failure_with_entropy_labels(self) -> None:
+        self.assert_promise_holds(PORT_THAT_CANNOT_RECEIVE, 1440)
+
 
 class SlowKnownIssueFailoverTest(FailoverTestCase):
     @unittest.expectedFailure
@@ -175,7 +181,7 @@ class SlowKnownIssueFailoverTest(FailoverTestCase):
 
     @unittest.expectedFailure
     def test_incast_on_two_planes_beside_a_dead_fabric_link(self) -> None:
-        self.assert_promise_holds(INCAST_ON_TWO_PLANES, 260, 1260, 2260)
+        self.assert_promise_holds(INCAST_ON_TWO_PLANES, *range(1, 21))
 
     @unittest.expectedFailure
     def test_dead_fabric_link_after_the_outage_of_a_leaf(self) -> None:
@@ -183,7 +189,7 @@ class SlowKnownIssueFailoverTest(FailoverTestCase):
 
     @unittest.expectedFailure
     def test_silent_one_way_failure_with_entropy_labels(self) -> None:
-        self.assert_promise_holds(PORT_THAT_CANNOT_RECEIVE, 1440)
+        self.assert_promise_holds(PORT_THAT_CANNOT_RECEIVE, *range(1, 9))
 
 
 class DeferredWriteTest(CliTestCase):
@@ -214,9 +220,6 @@ traffic = [{ pattern = "all-to-all", size = 1166666 }, { pattern = "permutation"
 """
         self.assert_promise_holds(scenario, 1, 2, 3)
 
-
-class SlowKnownIssueShortWriteTest(FailoverTestCase):
-    @unittest.expectedFailure
     def test_writes_of_half_a_round_trip_beside_a_dead_plane(self) -> None:
         scenario = FAULT.format("plane", "50us") + """
 fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, planes = 4 }

@@ -32,11 +32,17 @@ class MultipleFaultTest(CliTestCase):
         durations = [step["slowest_ns"] for step in self.read_summary("last")["steps"]]
         self.assertLess(max(durations), 2 * min(durations))
 
+    def test_entropy_labels_find_the_only_live_spine(self) -> None:
+        self.write_file("job.toml", ONE_LIVE_SPINE)
+        self.compute_digest("job.toml")
+        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
+
 
 class KnownIssueMultipleFaultTest(CliTestCase):
     @unittest.expectedFailure
     def test_entropy_labels_find_the_only_live_spine(self) -> None:
         self.write_file("job.toml", ONE_LIVE_SPINE)
         self.addCleanup(self.read_summary, "last")
-        self.compute_digest("job.toml")
-        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
+        for seed in range(1, 33):
+            self.compute_digest("job.toml", f"--seed={seed}")
+            self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)

@@ -1,7 +1,5 @@
 """Silent failures of a whole plane or leaf, which a NIC must attribute to a port."""
 
-import unittest
-
 from cli_testing import CliTestCase
 
 PAIRWISE_ALL_TO_ALL = """
@@ -67,11 +65,9 @@ class SlowPairwiseTest(PlaneFailureTestCase):
         self.assert_failover_holds("seed = 16" + PAIRWISE_ALL_TO_ALL)
 
 
-class SlowKnownIssueFlappingSwitchTest(PlaneFailureTestCase):
-    @unittest.expectedFailure
+class SlowFlappingSwitchTest(PlaneFailureTestCase):
     def test_permutation_beside_a_flapping_leaf(self) -> None:
         self.assert_failover_holds(FLAPPING_LEAF)
 
-    @unittest.expectedFailure
     def test_permutation_beside_a_flapping_plane(self) -> None:
         self.assert_failover_holds(FLAPPING_PLANE)

@@ -1,6 +1,5 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "fuzz/record_checker.hpp"
 #include "scenario/parser.hpp"
@@ -284,7 +283,7 @@ TEST(LaterStepTest, LossyPlaneIsStillAvoidedAfterIdleTime) {
   EXPECT_LE(lossy_time, dead_time * 1.3);
 }
 
-TEST(KnownIssueLaterStepTest, LossySpineIsStillAvoidedAfterIdleTime) {
+TEST(LaterStepTest, LossySpineIsStillAvoidedAfterIdleTime) {
   constexpr std::string_view kText = R"(
     fabric = { hosts = 16 }
     job = { steps = 20 }
@@ -292,7 +291,20 @@ TEST(KnownIssueLaterStepTest, LossySpineIsStillAvoidedAfterIdleTime) {
   const Picoseconds lossy_time =
       measure_step_times(kText, R"({ target = "spine", kind = "drop", probability = 0.3 })").back();
   const Picoseconds healthy_time = measure_step_times(kText, "").back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lossy_time, healthy_time * 1.3), "lossy_time");
+  EXPECT_LE(lossy_time, healthy_time * 1.3);
+}
+
+// A link of two costs a short write half of its plane.
+TEST(LaterStepTest, RepairedLossyLinkIsUsedAgain) {
+  constexpr std::string_view kText = R"(
+    fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 2, planes = 2 }
+    job = { steps = 12 }
+    traffic = [{ pattern = "ring", size = "256KiB", placement = "strided", group_size = 4 }])";
+  const std::vector<Picoseconds> times = measure_step_times(
+      kText, R"({ target = "fabric-link", kind = "drop", probability = 0.2, duration = "1s" })");
+  const Picoseconds healthy_time = measure_step_times(kText, "").back();
+  EXPECT_GT(times[3], healthy_time * 1.1);
+  EXPECT_LE(times.back(), healthy_time * 1.02);
 }
 
 TEST(LaterStepTest, RepairedLossyPlaneIsUsedAgain) {

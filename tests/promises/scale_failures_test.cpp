@@ -46,34 +46,61 @@ TEST(ConnectionStateTest, StaysBelow384BytesInAnAllToAll) {
   EXPECT_LE(totals.transport_memory_size, 384 * totals.counters.opened_connections);
 }
 
-// The longest time from a sender's first loss on the link of `fault` to its last use of that link.
-Picoseconds measure_departure_time(const std::string& fault, const std::string& path_label) {
-  const std::string text = R"(
-    fabric = { hosts = 8 }
-    traffic = [{ pattern = "ring", placement = "strided", group_size = 2, size = "32MB" }]
-    fault = [{ kind = "drop", probability = 0.02, plane = 1, )" +
-                           fault + " }]";
+constexpr std::string_view kLongWrites = R"(
+  fabric = { hosts = 8 }
+  traffic = [{ pattern = "ring", placement = "strided", group_size = 2, size = "32MB" }]
+)";
+
+// The times from each sender's first loss on a gray fabric link to its last use of that link,
+// sorted.
+std::vector<Picoseconds> measure_entropy_departure_times(const std::string& seed) {
+  const std::string text = std::string(kLongWrites) + R"(
+    transport = { path_label = "entropy" }
+    fault = [{ kind = "drop", probability = 0.02, plane = 1, target = "fabric-link", leaf = 0, spine = 1 }])";
   const metrics::FaultTotals totals =
-      fuzz::record_run(parse_scenario(text, {"transport.path_label=" + path_label}))
-          .totals.faults.get_value(0);
-  Picoseconds departure_time{0};
+      fuzz::record_run(parse_scenario(text, {"seed=" + seed})).totals.faults.get_value(0);
+  std::vector<Picoseconds> times;
   for (const auto& [nic, sender] : totals.senders) {
     if (sender.first_loss_time != kNever) {
-      departure_time = std::max(departure_time, sender.last_use_time - sender.first_loss_time);
+      times.push_back(sender.last_use_time - sender.first_loss_time);
     }
   }
-  return departure_time;
+  std::ranges::sort(times);
+  return times;
 }
 
-TEST(KnownIssueGrayLinkTest, LongWritesLeaveANicLinkWithinTensOfMicroseconds) {
-  const Picoseconds time =
-      measure_departure_time(R"(target = "nic-link", nic = 0)", "source-route");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(time, 100us), "time");
+// Without the port the writes would take 8/7 of their time, so they keep it, and must not wait for
+// its losses.
+TEST(GrayLinkTest, GrayNicLinkCostsLongWritesLittleMoreThanItsLosses) {
+  const auto measure_time = [](const std::string& fault, const std::string& seed) {
+    const fuzz::RunRecord record =
+        fuzz::record_run(parse_scenario(std::string(kLongWrites) + fault, {seed}));
+    EXPECT_TRUE(std::ranges::all_of(record.writes, &fuzz::WriteRow::is_ok));
+    EXPECT_EQ(record.totals.counters.timeouts, 0);
+    EXPECT_EQ(record.totals.faults.get_value(0).lost_packets != 0, !fault.empty());
+    return std::ranges::max(record.writes, {}, &fuzz::WriteRow::completion_time).completion_time;
+  };
+  const Picoseconds healthy_time = measure_time("", "seed=1");
+  for (const std::string seed : {"seed=1", "seed=2", "seed=3"}) {
+    EXPECT_LE(
+        measure_time(
+            R"(fault = [{ kind = "drop", probability = 0.02, plane = 1, target = "nic-link", nic = 0 }])",
+            seed),
+        healthy_time * 1.02)
+        << seed;
+  }
+}
+
+TEST(GrayLinkTest, MostSendersWithEntropyLabelsLeaveAFabricLinkWithinTensOfMicroseconds) {
+  for (const std::string seed : {"1", "2", "3"}) {
+    const std::vector<Picoseconds> times = measure_entropy_departure_times(seed);
+    ASSERT_GE(times.size(), 10);
+    EXPECT_LT(times[times.size() / 2], 100us) << seed;
+  }
 }
 
 TEST(KnownIssueGrayLinkTest, EntropyLabelsLeaveAFabricLinkWithinTensOfMicroseconds) {
-  const Picoseconds time =
-      measure_departure_time(R"(target = "fabric-link", leaf = 0, spine = 1)", "entropy");
+  const Picoseconds time = measure_entropy_departure_times("1").back();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(time, 100us), "time");
 }
 

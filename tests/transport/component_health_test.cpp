@@ -14,7 +14,7 @@ constexpr ComponentHealth::Scale kPortScale = {kMinRtt, 8, 150us};
 
 // The component fails at `now`, loses its initial probes, and answers 100 us later.
 void run_outage(ComponentHealth& health, const ComponentHealth::Scale& scale, Picoseconds now) {
-  health.record_failure(Evidence::kLoss, now);
+  health.record_failure(scale, Evidence::kLoss, now, now);
   for (int index = 0; index <= ComponentHealth::kInitialProbeCount; ++index) {
     health.record_probe(now);
   }
@@ -57,7 +57,7 @@ TEST(ComponentHealthTest, RelapsedPortStaysInUseAndGetsAPenalty) {
 TEST(ComponentHealthTest, AnswerToAnInitialProbeShowsALossyLinkOnlyAfterACertainLoss) {
   for (const Evidence evidence : {Evidence::kDoubtfulLoss, Evidence::kLoss, Evidence::kOutage}) {
     ComponentHealth health;
-    health.record_failure(evidence, 0us);
+    health.record_failure(kLinkScale, evidence, 0us, 0us);
     EXPECT_EQ(health.is_retired(), evidence != Evidence::kDoubtfulLoss);
     health.record_probe(kMinRtt);
     EXPECT_EQ(health.is_lossy_if_answered(), evidence == Evidence::kLoss);
@@ -70,7 +70,7 @@ TEST(ComponentHealthTest, SecondDoubtfulLossRetiresALink) {
   ComponentHealth health;
   for (const Picoseconds now : {0us, 500us}) {
     EXPECT_FALSE(health.is_retired());
-    health.record_failure(Evidence::kDoubtfulLoss, now);
+    health.record_failure(kLinkScale, Evidence::kDoubtfulLoss, now, now);
     health.record_answer(kLinkScale, now + kMinRtt);
   }
   EXPECT_TRUE(health.is_retired());
@@ -78,7 +78,7 @@ TEST(ComponentHealthTest, SecondDoubtfulLossRetiresALink) {
 
 TEST(ComponentHealthTest, DelayIsAPenaltyUpToTheMaximum) {
   ComponentHealth health;
-  health.record_failure(Evidence::kLoss, 0us);
+  health.record_failure(kLinkScale, Evidence::kLoss, 0us, 0us);
   health.record_delay(kPortScale, 40us, 50us);
   EXPECT_FALSE(health.is_retired());
   EXPECT_EQ(health.get_penalty(kMinRtt), 40us);
@@ -125,11 +125,60 @@ TEST(ComponentHealthTest, SecondSporadicLossGivesAPenalty) {
 
 TEST(ComponentHealthTest, WithdrawnFailureEndsOnlyWithAnAnswer) {
   ComponentHealth health;
-  health.record_failure(Evidence::kLoss, 0us);
+  health.record_failure(kLinkScale, Evidence::kLoss, 0us, 0us);
   health.withdraw_failure(kLinkScale, kMinRtt);
   EXPECT_TRUE(health.is_retired());
   health.record_answer(kLinkScale, kMinRtt);
   EXPECT_TRUE(health.is_healthy());
+}
+
+TEST(ComponentHealthTest, RetestsOfALossyLinkBackOffUntilItPasses) {
+  ComponentHealth health;
+  for (const int expected_rtt_count : {256, 1024, 4096}) {
+    health.record_failed_test(kLinkScale, 0us);
+    EXPECT_TRUE(health.is_retired());
+    EXPECT_FALSE(health.is_test_due((expected_rtt_count - 1) * kMinRtt));
+    EXPECT_TRUE(health.is_test_due(expected_rtt_count * kMinRtt));
+    health.begin_test();
+    EXPECT_EQ(health.get_due_time(), kNever);
+  }
+  health.record_passed_test(kLinkScale, 1s);
+  EXPECT_TRUE(health.is_healthy());
+}
+
+TEST(ComponentHealthTest, NotifiedNicsTestALinkAtDifferentTimes) {
+  ComponentHealth early;
+  ComponentHealth late;
+  early.record_remote_failure(kLinkScale, 0, 0us);
+  late.record_remote_failure(kLinkScale, 128, 0us);
+  EXPECT_TRUE(early.is_retired());
+  EXPECT_EQ(early.get_due_time(), 4096 * 256 * kMinRtt);
+  EXPECT_EQ(late.get_due_time(), early.get_due_time() * 3 / 2);
+}
+
+TEST(ComponentHealthTest, PortFlapsOnlyIfItFailsSoonAfterItsRestoration) {
+  for (const Picoseconds up_time : {30us, 50us}) {
+    ComponentHealth health;
+    run_outage(health, kPortScale, 0us);
+    health.record_failure(kPortScale, Evidence::kLoss, 100us + up_time, 100us + up_time);
+    EXPECT_EQ(health.is_flapping(), up_time < 4 * kMinRtt);
+  }
+}
+
+TEST(ComponentHealthTest, PortOnProbationReturnsOnlyWithAPassedTest) {
+  ComponentHealth::Scale scale = kPortScale;
+  scale.has_paired_probes = true;
+  ComponentHealth health;
+  run_outage(health, scale, 0us);
+  health.record_failure(scale, Evidence::kLoss, 120us, 150us);
+  health.begin_probation(scale, 200us);
+  EXPECT_EQ(health.get_test_duration(scale), 12 * kMinRtt);
+  health.record_failed_test(scale, 400us);
+  EXPECT_TRUE(health.is_retired());
+  EXPECT_TRUE(health.is_test_due(400us));
+  health.record_passed_test(scale, 600us);
+  EXPECT_FALSE(health.is_retired());
+  EXPECT_TRUE(health.has_penalty());
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ using RouteNoticeTest = NicFixture;
 
 void retire_component(ComponentTable& table, NicContext& nic, Component component) {
   table.update_entry(nic, component, 0us, [](ComponentTable::Entry& entry) {
-    entry.health.record_failure(ComponentHealth::Evidence::kLoss, 0us);
+    entry.health.record_failure({10us, 256, 150us}, ComponentHealth::Evidence::kLoss, 0us, 0us);
   });
 }
 

@@ -8,10 +8,23 @@ namespace {
 // Each relapse multiplies the hold time by four, up to this many round trips.
 constexpr std::int64_t kMaxHoldRttCount = 4096;
 constexpr std::uint8_t kMaxFailureCount = 8;
+constexpr std::uint8_t kMaxBackoffLevel = 7;
+constexpr std::int64_t kFirstRetestRttCount = 256;
 // A NIC does without one of this many like components, rather than lose packets to it.
 constexpr std::uint32_t kMinDispensableCount = 64;
 // The excess delay forgets a peak within about this many samples.
 constexpr float kDelayDecay = 1.0F / 64;
+
+// A port that fails sooner has carried less than its outage costs: half a round trip of all n.
+Picoseconds compute_min_up_time(const ComponentHealth::Scale& scale) {
+  return scale.sibling_count * scale.min_rtt / 2;
+}
+
+// Doing without one of n like components for this long after its repair costs as much as the
+// longest hold-down of all.
+Picoseconds compute_max_test_interval(const ComponentHealth::Scale& scale) {
+  return kMaxHoldRttCount * scale.min_rtt * scale.sibling_count;
+}
 
 }  // namespace
 
@@ -24,6 +37,13 @@ Picoseconds ComponentHealth::compute_hold_time(const Scale& scale, std::uint32_t
   return std::min(break_even_time, max_time / (1 << 2 * level)) * (1 << 2 * level);
 }
 
+// Only a failed test extends a penalty for losses beyond the time of the first retest.
+Picoseconds ComponentHealth::compute_penalty_time(const Scale& scale, std::uint32_t level) const {
+  const Picoseconds time = compute_hold_time(scale, level);
+  return is_lossy_ && scale.has_loss_tests ? std::min(time, kFirstRetestRttCount * scale.min_rtt)
+                                           : time;
+}
+
 void ComponentHealth::count_failure() {
   failure_count_ = std::min<std::uint8_t>(failure_count_ + 1, kMaxFailureCount);
 }
@@ -33,30 +53,42 @@ void ComponentHealth::resume_use(const Scale& scale, Picoseconds now) {
     change_time_ = now;
   }
   state_ = State::kInUse;
-  due_time_ = now + compute_hold_time(scale, failure_count_);
+  is_held_for_loss_ = is_tested_ = false;
+  due_time_ = now + compute_penalty_time(scale, failure_count_);
 }
 
 void ComponentHealth::hold_down(const Scale& scale, Picoseconds now) {
   failure_count_ = std::max<std::uint8_t>(failure_count_, 2);
   state_ = State::kHeld;
-  is_tested_ = false;
+  is_held_for_loss_ = is_tested_ = false;
   due_time_ = now + compute_hold_time(scale, failure_count_ - 2U);
 }
 
-void ComponentHealth::record_failure(Evidence evidence, Picoseconds now) {
+void ComponentHealth::record_failure(const Scale& scale, Evidence evidence,
+                                     Picoseconds failure_time, Picoseconds now) {
   if (state_ == State::kInUse) {
+    const bool is_quick_relapse = failure_count_ != 0 && evidence != Evidence::kDoubtfulLoss &&
+                                  failure_time - change_time_ < compute_min_up_time(scale);
+    quick_relapse_count_ = is_quick_relapse ? std::min(quick_relapse_count_ + 1, 2) & 3 : 0;
     count_failure();
     state_ = evidence == Evidence::kDoubtfulLoss ? State::kSuspect : State::kDown;
     evidence_ = evidence;
     is_tested_ = false;
     probe_count_ = 0;
     due_time_ = now;
+  } else if (state_ == State::kSuspect && scale.has_paired_probes &&
+             evidence != Evidence::kDoubtfulLoss) {
+    // Beside many dead links, the probes of a suspect port are far apart.
+    state_ = State::kDown;
+    evidence_ = evidence;
   }
 }
 
 void ComponentHealth::cancel_failure(const Scale& scale, Picoseconds now) {
   if (state_ != State::kInUse) {
     failure_count_ = 0;
+    quick_relapse_count_ = 0;
+    failed_test_count_ = 0;
     resume_use(scale, now);
   }
 }
@@ -116,8 +148,10 @@ void ComponentHealth::record_sporadic_loss(const Scale& scale, Picoseconds now) 
   if (state_ == State::kInUse) {
     is_lossy_ = is_lossy_ || has_sporadic_loss_;
     has_sporadic_loss_ = true;
-    is_unconfirmed_ = is_tested_ = false;
-    due_time_ = now + compute_hold_time(scale, failure_count_ + (is_lossy_ ? 1U : 2U));
+    is_unconfirmed_ = false;
+    if (!is_loss_confirmed()) {
+      due_time_ = now + compute_penalty_time(scale, failure_count_ + (is_lossy_ ? 1U : 2U));
+    }
   }
 }
 
@@ -139,30 +173,55 @@ void ComponentHealth::record_timely_packet() {
   }
 }
 
-void ComponentHealth::record_test_probes(Picoseconds due_time) {
-  if (!is_tested_) {
-    is_tested_ = true;
-    probe_count_ = test_answer_count_ = 0;
-  }
-  ++probe_count_;
-  due_time_ = due_time;
+void ComponentHealth::begin_probation(const Scale& /*scale*/, Picoseconds now) {
+  state_ = State::kHeld;
+  is_held_for_loss_ = true;
+  is_tested_ = is_unconfirmed_ = false;
+  due_time_ = now;
 }
 
-void ComponentHealth::record_test_answer() {
-  test_answer_count_ = std::min<std::uint8_t>(test_answer_count_ + 1, 2 * kTestPairCount);
+// A restoration and a test each begin up to two round trips after the port is up.
+Picoseconds ComponentHealth::get_test_duration(const Scale& scale) const {
+  return state_ == State::kHeld && scale.has_paired_probes
+             ? (2 * compute_min_up_time(scale) + 4 * scale.min_rtt) * int{quick_relapse_count_}
+             : Picoseconds{0};
+}
+
+// The tests of a lasting fault back off.
+void ComponentHealth::record_failed_test(const Scale& scale, Picoseconds now) {
+  is_tested_ = false;
+  if (get_test_duration(scale).count() != 0) {
+    due_time_ = now;
+    return;
+  }
+  is_held_for_loss_ = scale.sibling_count >= kMinDispensableCount;
+  is_lossy_ = !is_held_for_loss_;
+  state_ = is_held_for_loss_ ? State::kHeld : State::kInUse;
+  due_time_ = now + std::min(kFirstRetestRttCount * scale.min_rtt * (1 << failed_test_count_ * 2),
+                             compute_max_test_interval(scale));
+  failed_test_count_ = std::min<std::uint8_t>(failed_test_count_ + 1, kMaxBackoffLevel) & 7;
+}
+
+void ComponentHealth::record_remote_failure(const Scale& scale, std::uint8_t phase,
+                                            Picoseconds now) {
+  failed_test_count_ = kMaxBackoffLevel;
+  record_failed_test(scale, now);
+  due_time_ += compute_max_test_interval(scale) / 256 * phase;
+}
+
+void ComponentHealth::record_passed_test(const Scale& scale, Picoseconds now) {
+  // Short writes still avoid a port that has flapped.
+  is_lossy_ = get_test_duration(scale).count() != 0;
+  is_unconfirmed_ = has_sporadic_loss_ = false;
+  failed_test_count_ = 0;
+  resume_use(scale, now);
 }
 
 bool ComponentHealth::expire(const Scale& scale, Picoseconds now) {
   if (is_healthy()) {
     return false;
   }
-  if (is_tested_) {
-    is_tested_ = false;
-    if (test_answer_count_ < 2 * kTestPairCount) {
-      due_time_ = now + compute_hold_time(scale, failure_count_ + 1U);
-      return true;
-    }
-  }
+  failed_test_count_ = 0;
   // A penalty that returns is a relapse too.
   if (state_ == State::kInUse) {
     count_failure();

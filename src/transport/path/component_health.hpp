@@ -13,8 +13,6 @@ class ComponentHealth {
  public:
   // Probes sent a round trip apart. If none is answered, the component is down rather than lossy.
   static constexpr std::uint8_t kInitialProbeCount = 2;
-  // Pairs of probes in a loss test. A loss of 2% in each direction passes one test in 176.
-  static constexpr std::uint8_t kTestPairCount = 64;
 
   enum class State : std::uint8_t {
     kInUse,
@@ -35,9 +33,12 @@ class ComponentHealth {
     std::uint32_t sibling_count;     // Like components that share the NIC's traffic with it.
     Picoseconds max_excess_delay;    // A component with more would stall a connection.
     bool has_paired_probes = false;  // Two probes are sent at a time.
+    bool has_loss_tests = false;     // A LossTester can extend a penalty.
   };
 
-  void record_failure(Evidence evidence, Picoseconds now);
+  // `failure_time` is when the lost packet was sent, if there is one.
+  void record_failure(const Scale& scale, Evidence evidence, Picoseconds failure_time,
+                      Picoseconds now);
   // The component has delivered a packet since its latest failure, which was none.
   void cancel_failure(const Scale& scale, Picoseconds now);
   // The packet of the latest failure is placed, but perhaps by its retransmission. Only the answer
@@ -59,10 +60,15 @@ class ComponentHealth {
   void record_delay(const Scale& scale, Picoseconds excess_delay, Picoseconds now);
   // Retires the component for a time that grows with its relapses.
   void hold_down(const Scale& scale, Picoseconds now);
-  // A pair of probes of a loss test has been sent; the next pair is due at `due_time`.
-  void record_test_probes(Picoseconds due_time);
-  void await_test_answers(Picoseconds due_time) { due_time_ = due_time; }
-  void record_test_answer();
+  // The port is retired until it has answered every probe for longer than it was lately up.
+  void begin_probation(const Scale& scale, Picoseconds now);
+  void begin_test() { is_tested_ = true; }
+  void record_passed_test(const Scale& scale, Picoseconds now);
+  // The component keeps its penalty or hold-down until it passes a later test.
+  void record_failed_test(const Scale& scale, Picoseconds now);
+  // Another NIC tests the link, and has found it lossy. This one tests it after one to two of the
+  // longest intervals, by the random `phase`, in case the notice of its repair is lost.
+  void record_remote_failure(const Scale& scale, std::uint8_t phase, Picoseconds now);
   // Ends a hold-down or a penalty. Returns false if nothing is left to remember.
   [[nodiscard]] bool expire(const Scale& scale, Picoseconds now);
 
@@ -79,9 +85,16 @@ class ComponentHealth {
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
   [[nodiscard]] bool has_penalty() const { return is_lossy_ || excess_delay_ != 0; }
   [[nodiscard]] bool is_healthy() const { return state_ == State::kInUse && !has_penalty(); }
-  [[nodiscard]] bool needs_test_probes() const {
-    return state_ == State::kInUse && is_lossy_ && (!is_tested_ || probe_count_ < kTestPairCount);
+  // Probes cannot measure a delay under load, so a test ends only what losses have caused.
+  [[nodiscard]] bool is_test_due(Picoseconds now) const {
+    return now >= get_due_time() && !is_probed() && (is_lossy_ || is_held_for_loss_) &&
+           excess_delay_ == 0;
   }
+  [[nodiscard]] Picoseconds get_test_duration(const Scale& scale) const;
+  [[nodiscard]] bool is_loss_confirmed() const { return failed_test_count_ != 0; }
+  // Whether the component, which is about to answer, has failed so soon after its last restoration
+  // that its use has cost more than it has carried.
+  [[nodiscard]] bool is_flapping() const { return is_probed() && quick_relapse_count_ != 0; }
   [[nodiscard]] bool is_tested() const { return is_tested_; }
   [[nodiscard]] bool needs_initial_probe() const { return probe_count_ < kInitialProbeCount; }
   [[nodiscard]] Picoseconds get_excess_delay() const {
@@ -94,11 +107,12 @@ class ComponentHealth {
   }
   // The outcome of an earlier packet says nothing about the present state.
   [[nodiscard]] Picoseconds get_change_time() const { return change_time_; }
-  // Of the next probe, or of expire().
-  [[nodiscard]] Picoseconds get_due_time() const { return due_time_; }
+  // Of the next probe, test or call of expire().
+  [[nodiscard]] Picoseconds get_due_time() const { return is_tested_ ? kNever : due_time_; }
 
  private:
   [[nodiscard]] Picoseconds compute_hold_time(const Scale& scale, std::uint32_t level) const;
+  [[nodiscard]] Picoseconds compute_penalty_time(const Scale& scale, std::uint32_t level) const;
   void count_failure();
   void resume_use(const Scale& scale, Picoseconds now);
 
@@ -110,10 +124,12 @@ class ComponentHealth {
   bool is_lossy_ : 1 = false;
   bool has_sporadic_loss_ : 1 = false;
   bool is_unconfirmed_ : 1 = false;  // Lossy only until the next answer.
-  bool is_tested_ : 1 = false;       // The penalty ends if all probes of a loss test are answered.
-  std::uint8_t failure_count_ = 0;   // Since the component was last healthy for a hold time.
+  bool is_held_for_loss_ : 1 = false;
+  bool is_tested_ : 1 = false;
+  std::uint8_t failed_test_count_ : 3 = 0;    // Consecutive.
+  std::uint8_t quick_relapse_count_ : 2 = 0;  // Consecutive, up to 2; see is_flapping.
+  std::uint8_t failure_count_ = 0;  // Since the component was last healthy for a hold time.
   std::uint8_t probe_count_ = 0;
-  std::uint8_t test_answer_count_ = 0;
 };
 
 }  // namespace spray::transport

@@ -105,6 +105,9 @@ void EntropyPolicy::assign_labels(NicContext& nic, NicId peer, std::uint32_t str
   table.last_use_time = now;
   if (now >= table.next_probe_time) {
     table.next_probe_time = now + profile.probe_interval;
+    if (now >= table.loss_end_time) {
+      table.queues[table.loss_plane].unfreeze_labels();
+    }
     for (std::uint32_t plane = 0; plane < profile.plane_count; ++plane) {
       table.queues[plane].probe_retired_labels(
           nic, peer, plane, has_progress ? 0 : HeaderFlags::kHasLowPriority, now);
@@ -121,7 +124,11 @@ void EntropyPolicy::record_report(NicContext& nic, const StripeReport& report) {
                 {.arrived = outcomes.arrived,
                  .trimmed = feedback.is_dropped_at_last_hop ? MemberMask{0} : outcomes.trimmed,
                  .delays = extract_member_delays(*nic.profile, header, feedback.queueing_delay)});
-  replace_labels(nic, stripe_id, stripe, outcomes.corrupt);
+  replace_labels(nic, stripe_id, stripe, outcomes.corrupt, 0);
+}
+
+void EntropyPolicy::record_loss(NicContext& nic, const StripeLoss& loss) {
+  replace_labels(nic, loss.stripe_id, loss.stripe, loss.members, loss.backlog);
 }
 
 void EntropyPolicy::record_delays(NicContext& nic, std::uint32_t stripe_id,
@@ -208,8 +215,34 @@ MemberMask EntropyPolicy::update_single_labels(NicContext& nic, const SentStripe
   return other_members;
 }
 
+// One gray link takes few packets, in one plane. Fewer labels avoid no other kind of loss, and only
+// load the links less evenly. So do they in the round trips until the copies have settled.
+void EntropyPolicy::Table::retire_label(const Profile& profile, std::uint32_t plane,
+                                        std::uint16_t label, float backlog) {
+  constexpr float kMinBacklogRttCount = 16;
+  constexpr std::uint32_t kMaxLossCount = 3;
+  if (last_use_time >= loss_end_time) {
+    queues[loss_plane].unfreeze_labels();
+    loss_plane = plane;
+    loss_count = 0;
+    // With fewer spines, half of the plane's labels would still be likely to include the link.
+    const bool has_many_spines =
+        static_cast<float>(4 * profile.topology->get_config().spine_count * profile.port_count) >=
+        3 * profile.bandwidth_delay_product;
+    if (has_many_spines &&
+        backlog >= kMinBacklogRttCount * profile.byte_rate * convert_to_float(profile.round_trip)) {
+      queues[plane].freeze_labels(label);
+    }
+  }
+  if (plane != loss_plane || ++loss_count > kMaxLossCount) {
+    queues[loss_plane].unfreeze_labels();
+  }
+  loss_end_time = last_use_time + profile.hold_down_time;
+  queues[plane].retire_label(profile, label);
+}
+
 void EntropyPolicy::replace_labels(NicContext& nic, std::uint32_t stripe_id,
-                                   const SentStripe& stripe, MemberMask members) {
+                                   const SentStripe& stripe, MemberMask members, float backlog) {
   if (stripe_id >= sent_labels_.size()) {
     return;
   }
@@ -220,7 +253,7 @@ void EntropyPolicy::replace_labels(NicContext& nic, std::uint32_t stripe_id,
         label == single_label) {
       single_label = nic.draw_label();
     } else if (table_index != kNoIndex && !stripe.has_congestion) {
-      tables_[table_index].queues[plane].retire_label(*nic.profile, label);
+      tables_[table_index].retire_label(*nic.profile, plane, label, backlog);
     }
   });
 }

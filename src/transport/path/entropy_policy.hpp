@@ -38,10 +38,7 @@ class EntropyPolicy : public PathPolicyBase {
   }
 
   void record_report(NicContext& nic, const StripeReport& report);
-  void record_loss(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
-                   MemberMask members, bool /*is_route_loss*/, Picoseconds /*now*/) {
-    replace_labels(nic, stripe_id, stripe, members);
-  }
+  void record_loss(NicContext& nic, const StripeLoss& loss);
   void handle_probe_reply(std::uint32_t connection_index, std::uint32_t plane, std::uint16_t label);
 
   void prefetch_connection(std::uint32_t connection_index) const {
@@ -83,10 +80,18 @@ class EntropyPolicy : public PathPolicyBase {
     Picoseconds last_use_time{0};
     Picoseconds next_probe_time{0};
     std::uint32_t connection_index = kNoIndex;
+    // Of the losses since the last period without any.
+    Picoseconds loss_end_time{0};
+    std::uint32_t loss_plane = 0;
+    std::uint32_t loss_count = 0;
+
+    void retire_label(const Profile& profile, std::uint32_t plane, std::uint16_t label,
+                      float backlog);
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(queues, ack_labels, last_use_time, next_probe_time, connection_index);
+      archive(queues, ack_labels, last_use_time, next_probe_time, connection_index, loss_end_time,
+              loss_plane, loss_count);
     }
   };
 
@@ -97,7 +102,7 @@ class EntropyPolicy : public PathPolicyBase {
                      const Report& report);
   // `members` were lost or corrupted. Does nothing if `stripe_id` never had labels assigned.
   void replace_labels(NicContext& nic, std::uint32_t stripe_id, const SentStripe& stripe,
-                      MemberMask members);
+                      MemberMask members, float backlog);
   std::uint32_t allocate_table(const Profile& profile, std::uint32_t connection_index,
                                Picoseconds now);
   // Returns the reported members whose label is not the connection's single label.

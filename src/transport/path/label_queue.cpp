@@ -7,11 +7,16 @@ namespace spray::transport {
 // Copies alone would leave ever fewer distinct labels, and never find an unused link.
 std::uint16_t LabelQueue::create_label(NicContext& nic) {
   constexpr float kRandomShare = 0.125F;
-  if (fastest_delay_ < mean_delay_ && nic.draw_fraction() >= kRandomShare) {
+  const bool is_frozen = frozen_parity_ != kNotFrozen;
+  if (fastest_delay_ < mean_delay_ && (is_frozen || nic.draw_fraction() >= kRandomShare)) {
     fastest_delay_ = kNoDelay;
     return fastest_label_;
   }
-  return nic.draw_label();
+  if (is_frozen && !entries_.is_empty()) {
+    return entries_[nic.draw_below(entries_.get_size())].get_label();
+  }
+  return is_frozen && returned_label_ != kNoIndex ? static_cast<std::uint16_t>(returned_label_)
+                                                  : nic.draw_label();
 }
 
 void LabelQueue::insert_entry(Entry entry) {
@@ -51,6 +56,13 @@ void LabelQueue::return_label(NicContext& nic, const Sample& sample) {
   // one.
   constexpr float kTolerance = 1.5F;
   constexpr float kAgePenalty = 0.75F;
+  if (is_dropped(sample.label)) {
+    return;
+  }
+  if (sample.is_trimmed) {
+    unfreeze_labels();
+  }  // The labels have too few links.
+  returned_label_ = sample.label;
   const Profile& profile = *nic.profile;
   const float packet_time = convert_to_float(profile.packet_time);
   const float gain = average_gain_;
@@ -87,9 +99,20 @@ std::size_t LabelQueue::compute_max_retired_count(const Profile& profile) const 
          static_cast<std::size_t>(convert_to_float(profile.probe_interval) / packet_interval / 8);
 }
 
+void LabelQueue::freeze_labels(std::uint16_t lost_label) { frozen_parity_ = lost_label & 1U; }
+
 void LabelQueue::retire_label(const Profile& profile, std::uint16_t label) {
-  if (label == fastest_label_) {
+  lost_label_ = label;
+  returned_label_ = kNoIndex;
+  if (is_dropped(fastest_label_)) {
     fastest_delay_ = kNoDelay;
+  }
+  for (std::uint32_t count = entries_.get_size(); count != 0; --count) {
+    const Entry entry = entries_[0];
+    entries_.pop_front();
+    if (!is_dropped(entry.get_label())) {
+      entries_.append() = entry;
+    }
   }
   if (retired_labels_.size() < compute_max_retired_count(profile) &&
       std::ranges::find(retired_labels_, label, &RetiredLabel::label) == retired_labels_.end()) {
@@ -115,6 +138,8 @@ void LabelQueue::handle_probe_reply(std::uint16_t label) {
   }
   // A path that answers its first probe was lossy or congested, and its label does not return.
   if (retired->probe_count > 1 && last_send_time_ != kNever) {
+    unfreeze_labels();
+    lost_label_ = kNoIndex;
     insert_entry(Entry::encode(last_send_time_, label));
   }
   retired_labels_.erase(retired);

@@ -29,9 +29,13 @@ class LabelQueue {
   // Queues `sample.label` or its replacement. The label of a lost packet never returns.
   void return_label(NicContext& nic, const Sample& sample);
 
-  // `label` lost a packet. It may hash to a dead link, so it is probed, and returns when that link
-  // is repaired.
+  // `label` lost a packet, and its copies are dropped. It may hash to a dead link, so it is probed,
+  // and returns when that link is repaired.
   void retire_label(const Profile& profile, std::uint16_t label);
+  // Call before retire_label. Other labels can share the link of `lost_label`, and a new one finds
+  // it empty and is copied. So the queue drops half of its labels, and creates only copies.
+  void freeze_labels(std::uint16_t lost_label);
+  void unfreeze_labels() { frozen_parity_ = kNotFrozen; }
   // Call at most once in Profile::probe_interval.
   void probe_retired_labels(NicContext& nic, NicId peer, std::uint32_t plane, std::uint8_t flags,
                             Picoseconds now);
@@ -45,10 +49,12 @@ class LabelQueue {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(entries_, last_send_time_, packet_interval_, mean_delay_, mean_hold_time_,
-            average_gain_, replacement_credit_, fastest_delay_, fastest_label_, retired_labels_);
+            average_gain_, replacement_credit_, fastest_delay_, fastest_label_, frozen_parity_,
+            lost_label_, returned_label_, retired_labels_);
   }
 
  private:
+  static constexpr std::uint8_t kNotFrozen = 2;
   static constexpr float kNoDelay = std::numeric_limits<float>::infinity();
 
   // A label, and above it the time of its ACK without a hold time: 48 bits of 1,024 ps, which wrap.
@@ -77,6 +83,9 @@ class LabelQueue {
   };
 
   std::uint16_t create_label(NicContext& nic);
+  [[nodiscard]] bool is_dropped(std::uint16_t label) const {
+    return label == lost_label_ || (label & 1U) == frozen_parity_;
+  }
   void insert_entry(Entry entry);
   [[nodiscard]] std::size_t compute_max_retired_count(const Profile& profile) const;
 
@@ -91,6 +100,9 @@ class LabelQueue {
   // The best recent sample, or kNoDelay once its label is copied or lost.
   float fastest_delay_ = kNoDelay;
   std::uint16_t fastest_label_ = 0;
+  std::uint8_t frozen_parity_ = kNotFrozen;  // Of the labels that are dropped.
+  std::uint32_t lost_label_ = kNoIndex;      // The latest; its copies in flight do not return.
+  std::uint32_t returned_label_ = kNoIndex;  // The latest.
   FlatArray<RetiredLabel> retired_labels_;
 };
 

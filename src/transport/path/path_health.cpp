@@ -1,6 +1,5 @@
 #include "transport/path/path_health.hpp"
 
-#include <functional>
 #include <utility>
 
 #include "transport/congestion_feedback.hpp"
@@ -20,32 +19,6 @@ constexpr std::uint32_t kMaxSiblingCount = 256;
 
 // The probes of retired components take at most one header slot of a port in this many.
 constexpr std::int64_t kHeaderSlotsPerRouteProbe = 128;
-
-// Whether the planes with a lossy port are few enough for new data to avoid them. Otherwise a loss
-// test gains nothing, and the cause may be a slow return path, which its replies would fill.
-bool can_avoid_lossy_planes(const Profile& profile, const ComponentTable& table) {
-  PlaneMask planes = 0;
-  for (const ComponentTable::Entry& entry : table.get_entries()) {
-    planes |=
-        entry.component.is_port() && entry.health.is_lossy() ? entry.component.get_plane_bit() : 0;
-  }
-  return profile.planes_per_lossy_plane * count_bits(planes) <= profile.port_count;
-}
-
-// A port's penalty that has expired while the NIC was idle has met no packet that could renew it,
-// so it ends only with a loss test. Its probes would fill a slow link.
-bool is_test_probe_due(const NicContext& nic, const ComponentTable::Entry& entry,
-                       bool tests_peer_ports, Picoseconds now) {
-  const Profile& profile = *nic.profile;
-  const ComponentHealth& health = entry.health;
-  if (!profile.is_fabric() || !entry.component.is_port() || !health.needs_test_probes() ||
-      health.get_excess_delay().count() != 0) {
-    return false;
-  }
-  return health.is_tested() ? now >= health.get_due_time()
-                            : now - health.get_due_time() >= profile.hold_down_time &&
-                                  (entry.component.is_local(nic) || tests_peer_ports);
-}
 
 std::ptrdiff_t count_down_ports(const ComponentTable& table, std::uint32_t plane) {
   return std::ranges::count_if(table.get_entries(), [&](const ComponentTable::Entry& entry) {
@@ -165,17 +138,8 @@ ComponentHealth::Scale PathHealth::get_scale(const Profile& profile, Component c
                                                : std::min(profile.port_count * profile.label_count,
                                                           kMaxSiblingCount),
           .max_excess_delay = profile.max_excess_delay,
-          .has_paired_probes = component.is_port()};
-}
-
-template <typename Update, typename... Arguments>
-void PathHealth::update_health(NicContext& nic, Component component, NicId probe_target,
-                               Picoseconds now, Update update, Arguments... arguments) {
-  table_.update_entry(nic, component, now, [&](Entry& entry) {
-    entry.probe_target = probe_target;
-    std::invoke(update, entry.health, get_scale(*nic.profile, component), arguments..., now);
-    next_timer_time_ = std::min(next_timer_time_, entry.health.get_due_time());
-  });
+          .has_paired_probes = component.is_port(),
+          .has_loss_tests = profile.is_fabric()};
 }
 
 std::optional<Component> PathHealth::extend_runs(const NicContext& nic, PeerPaths& paths,
@@ -265,7 +229,8 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
       ((symptom_runs_.get_suspect_planes() | paths.symptom_runs.get_suspect_planes()) &
        plane_bit) == 0;
   if (const std::optional<Component> port = extend_runs(nic, paths, route)) {
-    record_failure(nic, *port, paths.peer, Evidence::kLoss, now);
+    update_health(nic, *port, paths.peer, now, &ComponentHealth::record_failure, Evidence::kLoss,
+                  route.send_time);
     forget_links(nic, route.plane, port->is_local(nic) ? nic.location.leaf : paths.leaf, now);
     paths.avoided_planes |= plane_bit;
     // The NIC's own port explains the failed ports of two peers too, but so does their leaf. It
@@ -303,8 +268,7 @@ void PathHealth::record_link_outage(NicContext& nic, const PeerPaths& paths, con
 
 void PathHealth::record_failure(NicContext& nic, Component component, NicId probe_target,
                                 Evidence evidence, Picoseconds now) {
-  update_health(nic, component, probe_target, now,
-                [&](ComponentHealth& health, auto&&...) { health.record_failure(evidence, now); });
+  update_health(nic, component, probe_target, now, &ComponentHealth::record_failure, evidence, now);
 }
 
 void PathHealth::cancel_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
@@ -331,6 +295,10 @@ std::optional<Component> PathHealth::find_penalized_port(const NicContext& nic,
 void PathHealth::record_delay(NicContext& nic, PeerPaths& paths, const SentRoute& route,
                               Picoseconds excess_delay, bool is_marked, Picoseconds now) {
   const Profile& profile = *nic.profile;
+  // Its data says nothing about the direction that has failed, and its ACKs are late or lost.
+  if ((table_.get_summary().transmit_only_planes >> route.plane & 1) != 0) {
+    return;
+  }
   std::optional<Component> port = find_penalized_port(nic, paths, route.plane);
   if (!port) {
     port = extend_runs(nic, paths, route);
@@ -389,6 +357,15 @@ void PathHealth::report_loss(NicContext& nic, const PeerPaths& paths, const Sent
   send_report(paths.leaf, paths.peer, nic.location.leaf);
 }
 
+void PathHealth::notify_leaf(NicContext& nic, const LinkFields& link, std::uint8_t flags) const {
+  for (const NicId neighbor : nic.profile->topology->get_leaf_nics(nic.location.leaf)) {
+    if (neighbor != nic.id &&
+        (nic.profile->get_location(neighbor).plane_mask >> link.plane & 1) != 0) {
+      send_link_packet(nic, PacketKind::kLinkNotice, neighbor, link, flags);
+    }
+  }
+}
+
 void PathHealth::send_link_packet(NicContext& nic, PacketKind kind, NicId destination,
                                   const LinkFields& link, std::uint8_t flags) const {
   const PlaneMask usable_planes = get_usable_planes(nic);
@@ -413,6 +390,7 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
     return;
   }
   if (header.kind == PacketKind::kLossReport) {
+    test_reported_link(nic, header, now);
     if (arbiter_.record_report(profile, fields, now)) {
       fields.far_leaf = nic.location.leaf;
     } else if (!arbiter_.is_route_at_fault(profile, fields, now)) {
@@ -422,31 +400,60 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
   const Component port = Component::make_port(nic.id, fields.plane);
   const Component local_link = Component::make_link(nic.location.leaf, fields.spine, fields.plane);
   const Component link = Component::make_link(fields.far_leaf, fields.spine, fields.plane);
+  const NicId target =
+      LinkArbiter::find_arbiter(*profile.topology, fields.far_leaf, fields.plane, fields.spine);
+  if (header.kind == PacketKind::kLinkNotice &&
+      (header.flags & HeaderFlags::kIsLossConfirmed) != 0) {
+    update_health(nic, local_link, target, now, &ComponentHealth::record_remote_failure,
+                  static_cast<std::uint8_t>(nic.draw_below(256)));
+    return;
+  }
+  if (header.kind == PacketKind::kLinkNotice &&
+      (header.flags & HeaderFlags::kIsLinkRestored) != 0) {
+    if (table_.get_health(local_link).is_loss_confirmed()) {
+      update_health(nic, local_link, target, now, &ComponentHealth::record_passed_test);
+    }
+    return;
+  }
   for (const Component component : {port, local_link, link}) {
     if (table_.get_health(component).get_state() != ComponentHealth::State::kInUse) {
       return;
     }
   }
+  const std::uint8_t flags = header.flags & HeaderFlags::kIsRouteDown;
   if (header.kind == PacketKind::kLossReport) {
-    for (const NicId neighbor : profile.topology->get_leaf_nics(nic.location.leaf)) {
-      if (neighbor != nic.id &&
-          (profile.get_location(neighbor).plane_mask & port.get_plane_bit()) != 0) {
-        send_link_packet(nic, PacketKind::kLinkNotice, neighbor, fields, header.flags);
-      }
-    }
+    notify_leaf(nic, fields, flags);
   }
-  const NicId target =
-      LinkArbiter::find_arbiter(*profile.topology, fields.far_leaf, fields.plane, fields.spine);
-  record_failure(
-      nic, link, target,
-      (header.flags & HeaderFlags::kIsRouteDown) != 0 ? Evidence::kOutage : Evidence::kLoss, now);
+  record_failure(nic, link, target, flags != 0 ? Evidence::kOutage : Evidence::kLoss, now);
+}
+
+// A flapping port is retired, unless half of the ports to the same peer are.
+void PathHealth::record_answer(NicContext& nic, Component component, NicId source,
+                               Picoseconds now) {
+  PlaneMask retired_planes = 0;
+  visit_ports(nic, component.is_local(nic) ? source : component.get_node(),
+              [&](const Entry& entry) {
+                retired_planes |= entry.health.is_retired() ? entry.component.get_plane_bit() : 0;
+              });
+  const bool begins_probation = component.is_port() && is_port_testable(nic, component) &&
+                                table_.get_health(component).is_flapping() &&
+                                2 * count_bits(retired_planes) <= nic.profile->port_count;
+  update_health(
+      nic, component, source, now,
+      begins_probation ? &ComponentHealth::begin_probation : &ComponentHealth::record_answer);
+}
+
+void PathHealth::record_silent_ports(NicContext& nic, PlaneMask planes, Picoseconds now) {
+  visit_planes(planes & get_usable_planes(nic), [&](std::uint32_t plane) {
+    record_failure(nic, Component::make_port(nic.id, plane), nic.id, Evidence::kDoubtfulLoss, now);
+  });
 }
 
 void PathHealth::handle_link_signal(NicContext& nic, std::uint32_t plane, bool is_up,
                                     Picoseconds now) {
   const Component port = Component::make_port(nic.id, plane);
   if (nic.profile->balances_planes()) {
-    is_up ? update_health(nic, port, nic.id, now, &ComponentHealth::record_answer)
+    is_up ? record_answer(nic, port, nic.id, now)
           : record_failure(nic, port, nic.id, Evidence::kOutage, now);
   }
 }
@@ -462,7 +469,7 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
   const bool is_port_suspect =
       paths != nullptr && find_penalized_port(nic, *paths, plane).has_value();
   bool is_route_lossy = false;
-  const auto record_answer = [&](Component component) {
+  const auto apply_answer = [&](Component component) {
     const ComponentHealth earlier = table_.get_health(component);
     // The packet that restored a port may have met only a part of its new delay.
     const bool updates_delay =
@@ -479,7 +486,7 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
       update_health(nic, component, header.source, now, &ComponentHealth::cancel_failure);
     } else if (!is_delayed) {
       is_route_lossy |= is_lossy_link && !earlier.has_penalty() && !component.is_local(nic);
-      update_health(nic, component, header.source, now, &ComponentHealth::record_answer);
+      record_answer(nic, component, header.source, now);
     } else if (component.is_port()) {
       update_health(nic, component, header.source, now, &ComponentHealth::record_delay,
                     excess_delay);
@@ -488,22 +495,17 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
       update_health(nic, component, header.source, now, &ComponentHealth::hold_down);
     }
   };
-  if (header.probe.tested_nic_code != 0) {
-    const Component port = Component::make_port(header.probe.tested_nic_code - 1, plane);
-    if (table_.get_health(port).is_tested()) {
-      table_.update_entry(nic, port, now, [](Entry& entry) { entry.health.record_test_answer(); });
-    }
-  }
+  tester_.record_answer(header.probe.test_id);
   // A port that is signalled down stays retired, so that probe_directions finds that it transmits.
   if (header.probe.request_plane_code == 0 || (nic.up_planes >> plane & 1) != 0) {
-    record_answer(Component::make_port(nic.id, plane));
+    apply_answer(Component::make_port(nic.id, plane));
   } else {
     handle_link_signal(nic, plane, false, now);
   }
-  record_answer(Component::make_port(header.source, plane));
+  apply_answer(Component::make_port(header.source, plane));
   if (profile.paths.retires_links && leaf != nic.location.leaf) {
-    record_answer(Component::make_link(nic.location.leaf, header.label, plane));
-    record_answer(Component::make_link(leaf, header.label, plane));
+    apply_answer(Component::make_link(nic.location.leaf, header.label, plane));
+    apply_answer(Component::make_link(leaf, header.label, plane));
   }
   if (paths != nullptr) {
     if (is_route_lossy && profile.port_count > 1) {
@@ -582,13 +584,17 @@ void PathHealth::probe_directions(NicContext& nic, Entry& entry, Picoseconds now
   }
 }
 
+// A peer on the same leaf would not show that the leaf's uplinks work.
+NicId PathHealth::find_local_target(const NicContext& nic, Component component) const {
+  return remote_peer_ != nic.id || !component.is_port() ? remote_peer_ : recent_peer_;
+}
+
 void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now,
                             std::optional<std::uint32_t> reply_plane) const {
   const Component component = entry.component;
   NicId target = entry.probe_target;
   if (component.is_local(nic)) {
-    // A peer on the same leaf would not show that the leaf's uplinks work.
-    target = remote_peer_ != nic.id || !component.is_port() ? remote_peer_ : recent_peer_;
+    target = find_local_target(nic, component);
   } else if (!component.is_port() && !entry.health.needs_initial_probe() &&
              nic.draw_below(2) == 0) {
     // The fault may be the target's own port.
@@ -599,7 +605,6 @@ void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now
     const std::uint32_t label = component.is_port() ? nic.draw_label() : component.get_spine();
     for (int count = component.is_port() ? 2 : 1; count != 0; --count) {
       ProbeFields& probe = nic.queue_probe(target, component.get_plane_bit(), label, now).probe;
-      probe.tested_nic_code = entry.health.is_tested() ? component.get_node() + 1 : 0;
       if (reply_plane && count == 1) {
         probe.reply_plane_code = static_cast<std::uint16_t>(*reply_plane + 1);
       }
@@ -620,7 +625,8 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
   const Picoseconds min_interval =
       kHeaderSlotsPerRouteProbe * profile.header_time *
       std::ranges::count_if(table_.get_entries(), &ComponentHealth::is_probed, &Entry::health);
-  const bool may_start_test = can_avoid_lossy_planes(profile, table_);
+  // Behind a retired port of the NIC, no other component could answer.
+  const PlaneMask probed_planes = profile.is_fabric() ? get_usable_planes(nic) : nic.up_planes;
   Picoseconds next_time = kNever;
   table_.update_entries(nic, now, [&](Entry& entry) {
     ComponentHealth& health = entry.health;
@@ -628,7 +634,7 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
       if (profile.is_fabric() && entry.component.is_port() && entry.component.is_local(nic) &&
           health.is_retired()) {
         probe_directions(nic, entry, now);
-      } else {
+      } else if ((probed_planes & entry.component.get_plane_bit()) != 0) {
         send_probe(nic, entry, now);
       }
       // A retired port costs more than a retired link.
@@ -637,13 +643,9 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
       health.record_probe(now + (health.needs_initial_probe() && !entry.component.is_port()
                                      ? get_min_rtt(profile)
                                      : std::max(interval, min_interval)));
-    } else if ((may_start_test || health.is_tested()) &&
-               is_test_probe_due(nic, entry, tests_peer_ports_, now)) {
-      health.record_test_probes(now + profile.packet_time / 2);
-      if (!health.needs_test_probes()) {
-        health.await_test_answers(now + profile.loss_deadline);
-      }
-      send_probe(nic, entry, now);
+    } else if (health.is_test_due(now) && start_due_test(nic, entry, now)) {
+      next_time = std::min(next_time, health.is_tested() ? kNever : now + profile.probe_interval);
+      return true;
     } else if (health.get_due_time() <= now &&
                !health.expire(get_scale(profile, entry.component), now)) {
       return false;

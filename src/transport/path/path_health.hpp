@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "transport/path/component_table.hpp"
 #include "transport/path/link_arbiter.hpp"
+#include "transport/path/loss_tester.hpp"
 #include "transport/path/peer_paths.hpp"
 
 namespace spray::transport {
@@ -17,7 +19,7 @@ struct SentRoute {
 
 // Decides which routes a NIC uses. It attributes each lost, late or trimmed packet to the narrowest
 // component that explains the symptoms so far, whose ComponentHealth then responds. Probes are sent
-// only beside other traffic, so an idle NIC has no timer.
+// and loss tests are started only beside other traffic, so an idle NIC soon has no timer.
 class PathHealth {
  public:
   PathHealth(const Profile& profile, NicId nic)
@@ -140,6 +142,10 @@ class PathHealth {
   void record_delay(NicContext& nic, PeerPaths& paths, const SentRoute& route,
                     Picoseconds excess_delay, bool is_marked, Picoseconds now);
 
+  // These usable ports have received nothing while the others took a round trip of data. Each of
+  // many senders may lose too few packets to find such a port.
+  [[gnu::noinline]] void record_silent_ports(NicContext& nic, PlaneMask planes, Picoseconds now);
+
   void handle_link_signal(NicContext& nic, std::uint32_t plane, bool is_up, Picoseconds now);
   // `paths` is null if there is no connection to the source of the reply. If that peer
   // `was_silent`, the route may be the only one, and its hold-downs end.
@@ -162,15 +168,19 @@ class PathHealth {
   // `sender` has just sent data to this NIC, or is this NIC.
   [[gnu::noinline]] void run_timers(NicContext& nic, NicId sender, Picoseconds now);
 
+  [[nodiscard]] Picoseconds get_test_deadline() const { return tester_.get_next_deadline(); }
+  [[gnu::noinline]] void run_tests(NicContext& nic, Picoseconds now);
+
   void prefetch_routes() const { table_.prefetch_entries(); }
   [[nodiscard]] std::size_t get_memory_size() const {
-    return table_.get_memory_size() + arbiter_.get_memory_size();
+    return table_.get_memory_size() + arbiter_.get_memory_size() + tester_.get_memory_size();
   }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(next_timer_time_, symptom_runs_, recent_peer_, remote_peer_, last_loss_leaf_,
-            last_symptom_link_, table_, min_rtt_, next_report_time_, arbiter_, tests_peer_ports_);
+            last_symptom_link_, table_, min_rtt_, next_report_time_, arbiter_, tester_,
+            next_test_time_, tests_peer_ports_);
   }
 
  private:
@@ -200,7 +210,13 @@ class PathHealth {
   // Invokes `update` with the health of `component`, its scale, `arguments` and `now`.
   template <typename Update, typename... Arguments>
   void update_health(NicContext& nic, Component component, NicId probe_target, Picoseconds now,
-                     Update update, Arguments... arguments);
+                     Update update, Arguments... arguments) {
+    table_.update_entry(nic, component, now, [&](Entry& entry) {
+      entry.probe_target = probe_target;
+      std::invoke(update, entry.health, get_scale(*nic.profile, component), arguments..., now);
+      next_timer_time_ = std::min(next_timer_time_, entry.health.get_due_time());
+    });
+  }
   [[nodiscard]] std::optional<Component> find_penalized_port(const NicContext& nic,
                                                              const PeerPaths& paths,
                                                              std::uint32_t plane) const;
@@ -220,7 +236,20 @@ class PathHealth {
   void send_link_packet(NicContext& nic, PacketKind kind, NicId destination, const LinkFields& link,
                         std::uint8_t flags) const;
 
+  void notify_leaf(NicContext& nic, const LinkFields& link, std::uint8_t flags) const;
+  // The NIC to which a probe of a local component goes, or this NIC if none is known.
+  [[nodiscard]] NicId find_local_target(const NicContext& nic, Component component) const;
+  void record_answer(NicContext& nic, Component component, NicId source, Picoseconds now);
+
+  // path_tests.cpp
+  void test_reported_link(NicContext& nic, const PacketHeader& header, Picoseconds now);
+  void start_link_test(NicContext& nic, Component link, std::uint32_t other_leaf,
+                       std::uint32_t probe_count, Picoseconds now);
+  [[nodiscard]] bool is_port_testable(const NicContext& nic, Component port) const;
+  bool start_due_test(NicContext& nic, Entry& entry, Picoseconds now);
+
   Picoseconds next_timer_time_ = kNever;
+  LossTester tester_;
   SymptomRuns symptom_runs_;  // Counts only those to a different leaf than the one before.
   NicId recent_peer_;         // Probe targets that answered lately; this NIC if there is none.
   NicId remote_peer_;
@@ -228,6 +257,7 @@ class PathHealth {
   ComponentTable table_;
   MinRttEstimator min_rtt_;
   Picoseconds next_report_time_{0};
+  Picoseconds next_test_time_{0};  // Of a reported link.
   Component last_symptom_link_ = Component::make_link(kNoIndex, 0);
   LinkArbiter arbiter_;
   // The latest loss was to a peer with few senders. The loss tests of many would fill its port.

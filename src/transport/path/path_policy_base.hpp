@@ -35,6 +35,16 @@ struct StripeReport {
   const CongestionFeedback& feedback;
 };
 
+// The members of a stripe that a timer has found lost.
+struct StripeLoss {
+  std::uint32_t stripe_id;
+  const SentStripe& stripe;
+  MemberMask members;
+  bool is_route_loss;  // Congestion does not explain it.
+  float backlog;       // Wire bytes that the connection has yet to send.
+  Picoseconds now;
+};
+
 // The base of a path policy. Its defaults give each stripe a random label. A policy hides those
 // that do not suit it, and adds:
 //
@@ -79,10 +89,7 @@ class PathPolicyBase {
   static void record_stripe(NicContext& /*nic*/, const SendConnection& /*connection*/,
                             std::uint32_t /*stripe_id*/, const SentStripe& /*stripe*/) {}
   static void record_report(NicContext& /*nic*/, const StripeReport& /*report*/) {}
-  // A timer has found `members` lost. `is_route_loss`: congestion does not explain that.
-  static void record_loss(NicContext& /*nic*/, std::uint32_t /*stripe_id*/,
-                          const SentStripe& /*stripe*/, MemberMask /*members*/,
-                          bool /*is_route_loss*/, Picoseconds /*now*/) {}
+  static void record_loss(NicContext& /*nic*/, const StripeLoss& /*loss*/) {}
   static void handle_probe_reply(std::uint32_t /*connection_index*/, std::uint32_t /*plane*/,
                                  std::uint16_t /*label*/) {}
 

@@ -1,19 +1,34 @@
 #include "transport/path/port_weights.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "transport/congestion_feedback.hpp"
 
 namespace spray::transport {
 
+PlaneMask PortWeights::finish_sample(const Profile& profile, bool has_several_senders) {
+  PlaneMask planes = 0;
+  for (std::uint32_t plane = 0; plane < profile.plane_count; ++plane) {
+    planes |= PlaneMask{packet_counts_[plane] == 0} << plane;
+  }
+  update_weights(profile, has_several_senders);
+  return planes & ~std::exchange(silent_planes_, planes);
+}
+
 // A proportional-integral controller of each plane's excess of marks over the other planes.
-void PortWeights::update_weights(const Profile& profile) {
+void PortWeights::update_weights(const Profile& profile, bool has_several_senders) {
   // In a round trip, a change of the weight moves the mark share by round_trip / drain_time times
   // as much. With a constant gain, a shallow queue would alternate between empty and full.
   const float gain_scale =
       std::min(convert_to_float(profile.drain_time) / convert_to_float(profile.round_trip), 1.0F);
+  // Senders that share the receiver move the load of a skipped port to the other n - 1, so the
+  // excess changes by n / (n - 1) times as much. The gains are those for eight ports.
+  const auto port_count = static_cast<float>(profile.port_count);
+  const float plane_scale =
+      has_several_senders ? std::min((port_count - 1) / port_count * 8 / 7, 1.0F) : 1;
   // Behind oversubscribed uplinks, the senders respond to each plane's queues themselves.
-  const float proportional_gain = profile.balances_uplinks() ? 0 : 0.4F * gain_scale;
+  const float proportional_gain = profile.balances_uplinks() ? 0 : 0.4F * gain_scale * plane_scale;
   // The change of the integral in one round trip. An excess share of trims lowers it by as much.
   constexpr float kMarkGain = 0.1F;
   // The excess share of marks that keeps a slow port busy.
@@ -42,8 +57,8 @@ void PortWeights::update_weights(const Profile& profile) {
                               trimmed_count / static_cast<float>(packet_count_);
     float integral =
         kMaxIntegral - static_cast<float>(integral_deficits_[plane]) / (1 << kShareBits);
-    integral -=
-        kMarkGain * (mark_excess - kTargetMarkExcess) + integral * std::max(trim_excess, 0.0F);
+    integral -= plane_scale * kMarkGain * (mark_excess - kTargetMarkExcess) +
+                integral * std::max(trim_excess, 0.0F);
     integral = std::clamp(integral, kMinIntegral, kMaxIntegral);
     const float weight = integral * (1 - proportional_gain * std::max(mark_excess, 0.0F));
     integral_deficits_[plane] =

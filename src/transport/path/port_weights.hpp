@@ -18,18 +18,20 @@ class PortWeights {
     PlaneMask arrived;
     PlaneMask marked;  // Of `arrived`.
     PlaneMask trimmed;
+    bool has_several_senders = false;
   };
 
-  void record_report(const Profile& profile, Report report) {
+  // Returns the planes that have become silent: they have had no packet in a whole sample.
+  PlaneMask record_report(const Profile& profile, Report report) {
     increment_counts(packet_counts_, report.arrived | report.trimmed);
     if ((report.marked | report.trimmed) != 0) {
       increment_counts(marked_counts_, report.marked | report.trimmed);
       increment_counts(trimmed_counts_, report.trimmed);
     }
     packet_count_ += count_bits(report.arrived | report.trimmed);
-    if (packet_count_ >= profile.balance_packet_count) {
-      update_weights(profile);
-    }
+    return packet_count_ >= profile.balance_packet_count
+               ? finish_sample(profile, report.has_several_senders)
+               : 0;
   }
 
   // The subset of `planes` that the next ACK advertises as retired; never all of them.
@@ -54,11 +56,13 @@ class PortWeights {
       planes >>= kBits.size();
     } while (planes != 0);
   }
-  [[gnu::noinline]] void update_weights(const Profile& profile);
+  [[gnu::noinline]] PlaneMask finish_sample(const Profile& profile, bool has_several_senders);
+  void update_weights(const Profile& profile, bool has_several_senders);
   PlaneMask draw_skipped_planes(PlaneMask planes);
 
   std::uint32_t packet_count_ = 0;
   PlaneMask throttled_planes_ = 0;
+  PlaneMask silent_planes_ = 0;  // In the latest sample.
   std::uint32_t phase_ = 0;
   PlaneCounts packet_counts_{};  // These three are since the last update.
   PlaneCounts marked_counts_{};  // With the trimmed packets.

@@ -85,10 +85,10 @@ class RepsPolicy : public PathPolicyBase {
       cache.insert(stripe.planes, stripe.label);
     }
   }
-  void record_loss(NicContext& nic, std::uint32_t /*stripe_id*/, const SentStripe& stripe,
-                   MemberMask /*members*/, bool is_route_loss, Picoseconds now) {
-    if (is_route_loss) {
-      caches_[stripe.connection_index].remember_loss_until(now + nic.profile->hold_down_time);
+  void record_loss(NicContext& nic, const StripeLoss& loss) {
+    if (loss.is_route_loss) {
+      caches_[loss.stripe.connection_index].remember_loss_until(loss.now +
+                                                                nic.profile->hold_down_time);
     }
   }
 

@@ -90,6 +90,14 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
   if (retired_planes == 0) [[likely]] {
     return {ready_planes, scheduled_spine};
   }
+  // A NIC with idle slots, such as a sender of an incast, leaves room on every spine.
+  if (!profile.paces_uplinks &&
+      nic.ports.find_earliest_idle_time(retired_planes) + profile.packet_time <= request.now) {
+    const std::uint32_t spine = nic.draw_label();
+    if ((health.find_retired_routes(nic, paths, spine) & ready_planes) == 0) {
+      return {ready_planes, spine};
+    }
+  }
   // A port that idles for this slot gives up exactly the capacity that its plane has lost, and
   // risks no queue. That is too costly only if the lost share is large.
   constexpr std::uint32_t kRoutesPerIdleSlot = 64;

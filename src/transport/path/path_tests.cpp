@@ -1,0 +1,121 @@
+// The part of PathHealth that confirms and ends the penalties for losses, by loss tests.
+
+#include "transport/path/path_health.hpp"
+
+namespace spray::transport {
+namespace {
+
+// The losses beyond twice the sibling's that confirm a fault that no test has shown yet.
+// With a background loss of 0.1% on every link, 1% of the tests have as many.
+constexpr std::uint32_t kMinNewExcessCount = 4;
+
+// After a test that has found no fault, an arbiter tests no reported link for this many round
+// trips.
+constexpr std::int64_t kTestPauseRttCount = 32;
+
+// A NIC with a port in `plane` on a random leaf other than its own and, if possible, `other_leaf`.
+NicId draw_remote_nic(NicContext& nic, std::uint32_t plane, std::uint32_t other_leaf) {
+  const Topology& topology = *nic.profile->topology;
+  const std::uint32_t leaf_count = topology.get_leaf_count();
+  const auto get_leaf = [&](std::uint32_t offset) {
+    return (nic.location.leaf + 1 + offset % (leaf_count - 1)) % leaf_count;
+  };
+  const std::uint32_t offset = nic.draw_below(leaf_count - 1);
+  const std::uint32_t leaf = get_leaf(get_leaf(offset) == other_leaf ? offset + 1 : offset);
+  return LinkArbiter::find_arbiter(topology, leaf, plane, nic.draw_below(kNoIndex));
+}
+
+}  // namespace
+
+// Only the arbiter tests a link of its leaf: the tests of all its NICs would fill the link. It
+// takes another far leaf than the report's, so that the two routes share only this link.
+void PathHealth::test_reported_link(NicContext& nic, const PacketHeader& header, Picoseconds now) {
+  const LinkFields& report = header.link;
+  const Component link = Component::make_link(nic.location.leaf, report.spine, report.plane);
+  if (now >= next_test_time_ && !tester_.is_full() && !tester_.is_testing(link.key) &&
+      !table_.get_health(link).is_loss_confirmed()) {
+    // A route that has lost its first probes loses a large share, which a short test shows.
+    const bool is_down = (header.flags & HeaderFlags::kIsRouteDown) != 0;
+    start_link_test(nic, link, report.far_leaf, LossTester::kProbeCount / (is_down ? 8 : 1), now);
+  }
+}
+
+void PathHealth::start_link_test(NicContext& nic, Component link, std::uint32_t other_leaf,
+                                 std::uint32_t probe_count, Picoseconds now) {
+  const std::uint32_t spine_count = nic.profile->label_count;
+  if (spine_count == 1 || nic.profile->topology->get_leaf_count() == 1) {
+    return;
+  }
+  const auto sibling_spine = static_cast<std::uint16_t>(
+      (link.get_spine() + 1 + nic.draw_below(spine_count - 1)) % spine_count);
+  tester_.start_test({.subject = link.key,
+                      .target = draw_remote_nic(nic, link.get_plane(), other_leaf),
+                      .route = {link.get_plane(), link.get_spine()},
+                      .sibling = {link.get_plane(), sibling_spine},
+                      .probe_count = probe_count},
+                     now);
+}
+
+// The tests of many senders would fill their peer's port.
+bool PathHealth::is_port_testable(const NicContext& nic, Component port) const {
+  return nic.profile->is_fabric() && (get_usable_planes(nic) & ~port.get_plane_bit()) != 0 &&
+         (port.is_local(nic) ? find_local_target(nic, port) != nic.id : tests_peer_ports_);
+}
+
+// Returns whether the test that is due for `entry` is running, or waits for the tester.
+bool PathHealth::start_due_test(NicContext& nic, Entry& entry, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const Component component = entry.component;
+  ComponentHealth& health = entry.health;
+  if (component.is_port() ? !is_port_testable(nic, component) : !health.is_loss_confirmed()) {
+    return false;
+  }
+  if (tester_.is_full()) {
+    return true;
+  }
+  if (component.is_port()) {
+    const std::uint16_t label = nic.draw_label();
+    tester_.start_test(
+        {.subject = component.key,
+         .target =
+             component.is_local(nic) ? find_local_target(nic, component) : component.get_node(),
+         .route = {component.get_plane(), label},
+         .sibling = {nic.draw_plane(get_usable_planes(nic) & ~component.get_plane_bit()), label},
+         .duration = health.get_test_duration(get_scale(profile, component))},
+        now);
+  } else {
+    start_link_test(nic, component, kNoIndex, LossTester::kProbeCount, now);
+  }
+  health.begin_test();
+  return true;
+}
+
+void PathHealth::run_tests(NicContext& nic, Picoseconds now) {
+  while (const std::optional<LossTester::Result> result = tester_.poll_result(nic, now)) {
+    const Component component = {result->test.subject};
+    const ComponentHealth earlier = table_.get_health(component);
+    const bool is_new_link = !component.is_port() && !earlier.is_loss_confirmed();
+    const bool is_known =
+        earlier.is_loss_confirmed() || (component.is_port() && earlier.is_retired());
+    // A reported link that loses every probe is down, and returns with its first answer.
+    const bool is_lossy = result->is_worse(is_known ? 1 : kMinNewExcessCount) &&
+                          (!is_new_link || result->lost_count < result->test.probe_count);
+    if (!is_lossy) {
+      next_test_time_ = now + kTestPauseRttCount * get_min_rtt(*nic.profile);
+    }
+    if (is_new_link ? !is_lossy : !earlier.is_tested()) {
+      continue;  // No fault, or the component has failed or recovered since the test began.
+    }
+    update_health(
+        nic, component, result->test.target, now,
+        is_lossy ? &ComponentHealth::record_failed_test : &ComponentHealth::record_passed_test);
+    if (!component.is_port() && is_lossy == is_new_link &&
+        LinkArbiter::find_arbiter(*nic.profile->topology, nic.location.leaf, component.get_plane(),
+                                  component.get_spine()) == nic.id) {
+      notify_leaf(nic, {component.get_plane(), component.get_spine(), nic.id, nic.location.leaf},
+                  is_lossy ? HeaderFlags::kIsLossConfirmed : HeaderFlags::kIsLinkRestored);
+    }
+  }
+}
+
+}  // namespace spray::transport
