@@ -44,6 +44,7 @@ From the design with early tests, each removed alone:
 
 P3 misses of the known issues on seeds 1 to 20 (40 for the short writes, 8 for the plane), by the verdict from exact placements, before and after all of this:
 the flapping leaf 17 to 0, the flapping plane 4 to 0, short writes beside a dead plane 23 to 0, the incast on two planes 20 to 2, and two consecutive failures 21 to 4 of 24.
+The random surveys that had found them were not repeated.
 
 ## Costs
 

@@ -89,13 +89,13 @@ link_delay = "1500ns"
 
 
 class FailoverTestCase(CliTestCase):
-    def assert_promise_holds(self, scenario: str, *seeds: int) -> None:
+    def assert_promise_holds(self, scenario: str, *seeds: int, has_control: bool = False) -> None:
         self.write_file("job.toml", scenario)
         verdicts: list[str] = []
         # An expected failure would hide a run that fails. A cleanup's failure counts.
         self.addCleanup(lambda: self.assertEqual(len(verdicts), len(seeds), "a run failed"))
         for seed in seeds:
-            self.compute_digest("job.toml", f"--seed={seed}")
+            self.compute_digest("job.toml", f"--seed={seed}", *["--control"] * has_control)
             verdicts.append(self.read_summary("last")["promises"][2]["verdict"])
         self.assertEqual(set(verdicts), {"held"})
 
@@ -123,7 +123,8 @@ fault = [{ target = "nic-link", nic = 6, plane = 3, kind = "down", at = "9us" }]
 
 class SlowFailoverTest(FailoverTestCase):
     def test_uneven_all_to_all_beside_a_dead_leaf(self) -> None:
-        self.assert_pace_holds(UNEVEN_SIZES.replace("nic-link", "leaf"), 107, 113, 117)
+        scenario = UNEVEN_SIZES.replace("nic-link", "leaf")
+        self.assert_promise_holds(scenario, 107, 113, 117, has_control=True)
 
     def test_all_to_all_beside_a_dead_leaf(self) -> None:
         self.assert_promise_holds(DEAD_LEAF, 11, 12)
@@ -173,7 +174,7 @@ class SlowKnownIssueFailoverTest(FailoverTestCase):
 
     @unittest.expectedFailure
     def test_oversubscribed_all_to_all_beside_a_dead_link(self) -> None:
-        self.assert_promise_holds(OVERSUBSCRIBED, 1, 2)
+        self.assert_promise_holds(OVERSUBSCRIBED, 1, 2, has_control=True)
 
     @unittest.expectedFailure
     def test_oversubscribed_small_leaves_beside_a_dead_link(self) -> None:
