@@ -41,6 +41,7 @@ From the design with early tests, each removed alone:
 | The port weights' gains follow the plane count | That incast misses P3 in 15 of 20 seeds, and an all-to-all after two failures in 15 | 2 and 0; 1,321 us |
 | A run of losses retires a SUSPECT port | Beside 41 dead links its probes were so far apart that a dead leaf lost 94,000 packets, against 60,000 in 0.3.0 | 60,000 |
 | A verified route whose probe was slow takes one packet | After an outage beside a plane at 100 Mbit/s, a whole window took that plane before the others had answered: a stall of 4 to 10 ms in 7 of 24 seeds, and in 19 once receivers retire silent ports | 0 of 24 |
+| The other planes are probed while that packet is in flight | After a pause beside a link at 10 Mbit/s, 6 of 24 seeds stall for 2 to 8 ms more (2 before these changes). Dropping the route when an ACK retires its port left 6 | 1 of 24 |
 
 P3 misses of the known issues on seeds 1 to 20 (40 for the short writes, 8 for the plane), by the verdict from exact placements, before and after all of this:
 the flapping leaf 17 to 0, the flapping plane 4 to 0, short writes beside a dead plane 23 to 0, the incast on two planes 20 to 2, and two consecutive failures 21 to 4 of 24.

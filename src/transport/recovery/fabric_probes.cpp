@@ -39,6 +39,18 @@ ProbeDecision FabricLossDetector::handle_probe_timeout(const LossRecovery& recov
   if (decision.has_probe() && pause_on_lockout(recovery, context)) {
     decision.flags |= HeaderFlags::kRequestsPause;
   }
+  // The loss timers now allow for the slow route, and would find the end of an outage much later.
+  if (ConnectionLiveness& liveness = connection.liveness;
+      !liveness.has_probe_timer && !liveness.is_silent() && connection.awaits_route() &&
+      connection.writes.has_unacknowledged_packets()) {
+    probe_other_planes(context);
+    liveness.has_probe_timer = true;
+    prober_.get_timers().set_timer(
+        connection_index,
+        now + draw_interval(nic, std::max(nic.profile->probe_interval,
+                                          std::min(liveness.get_backoff(now),
+                                                   nic.profile->config.timeout / 128))));
+  }
   return decision;
 }
 
