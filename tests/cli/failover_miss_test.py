@@ -182,7 +182,7 @@ class SlowKnownIssueFailoverTest(FailoverTestCase):
 
     @unittest.expectedFailure
     def test_incast_on_two_planes_beside_a_dead_fabric_link(self) -> None:
-        self.assert_promise_holds(INCAST_ON_TWO_PLANES, *range(1, 21))
+        self.assert_promise_holds(INCAST_ON_TWO_PLANES, *range(41, 61))
 
     @unittest.expectedFailure
     def test_dead_fabric_link_after_the_outage_of_a_leaf(self) -> None:
