@@ -234,6 +234,11 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   if (now >= next_expiry_time_) [[unlikely]] {
     expire_senders(*nic.profile, now);
   }
+  if (get_priority(header) == Priority::kHigh) {
+    high_priority_time_ = now;
+  } else if (senders_.has_high_priority()) [[unlikely]] {
+    expire_high_priority(*nic.profile, now);
+  }
   const std::uint32_t acknowledged_sequence = header.sequence - unacknowledged_count;
   Connection* connection = connections_.find(header.source, slot_hint);
   if (connection == nullptr) {
@@ -392,6 +397,19 @@ void Receiver::expire_senders(const Profile& profile, Picoseconds now) {
     }
     sender.is_recent = false;
   });
+}
+
+// The senders of high priority have almost all of the grants, so a few round trips of silence show
+// that they do not use them.
+void Receiver::expire_high_priority(const Profile& profile, Picoseconds now) {
+  constexpr std::int64_t kRoundTripCount = 4;
+  if (profile.grants_rates && now - high_priority_time_ > kRoundTripCount * profile.round_trip) {
+    connections_.visit_values([&](Connection& connection) {
+      if (connection.sender.share.is_high_priority) {
+        senders_.remove_sender(connection.sender);
+      }
+    });
+  }
 }
 
 void Receiver::record_congestion(const NicContext& nic, const PathHealth& health,

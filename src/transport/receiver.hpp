@@ -102,7 +102,7 @@ class Receiver {
             next_expiry_time_, trim_share_, mark_share_, next_ack_plane_, announced_planes_,
             announcement_slot_, next_announcement_time_, reduced_senders_, port_weights_);
     archive(rejections_, started_writes_, boot_count_, slots_, retransmission_slots_,
-            silent_planes_);
+            silent_planes_, high_priority_time_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
   }
@@ -170,6 +170,7 @@ class Receiver {
   void queue_delivery(Connection& connection, const Delivery& delivery);
   void deliver_writes(NicContext& nic, NicId source, Connection& connection);
   [[gnu::noinline]] void expire_senders(const Profile& profile, Picoseconds now);
+  [[gnu::noinline]] void expire_high_priority(const Profile& profile, Picoseconds now);
   [[gnu::noinline]] void restore_share(const Profile& profile, Connection& connection,
                                        const PacketHeader& header);
   PacketHeader& queue_probe_reply(NicContext& nic, const PacketHeader& probe,
@@ -198,6 +199,7 @@ class Receiver {
   SlotArbiter slots_;
   RetransmissionSlots retransmission_slots_;
   Picoseconds next_expiry_time_{0};
+  Picoseconds high_priority_time_{0};  // Of the latest packet with that priority.
   std::uint32_t next_ack_plane_ = 0;
   float trim_share_ = 0;  // Moving averages over the packets of all senders.
   float mark_share_ = 0;  // Of those that arrived; only without trimming.

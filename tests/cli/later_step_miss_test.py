@@ -1,7 +1,5 @@
 """Steps that stay slow for longer than their fault explains."""
 
-import unittest
-
 from cli_testing import CliTestCase
 
 DEAD_RECEIVER_LINK = """seed = 1
@@ -29,18 +27,14 @@ fault = [{ target = "host", kind = "crash", at = "6028us", duration = "141us" }]
 """
 
 
-class StepTimeTestCase(CliTestCase):
+class StepTimeTest(CliTestCase):
     def measure_step_times(self, scenario: str, expected_status: int = 0) -> list[int]:
         step_times: list[int] = []
-        # An expected failure would hide a run that fails. A cleanup's failure counts.
-        self.addCleanup(self.assertTrue, step_times)
         self.write_file("job.toml", scenario)
         self.run_spray("run", "job.toml", "--output=out", "--threads=1", expected_status=expected_status)
         step_times.extend(int(step["slowest_ns"]) for step in self.read_summary("out")["steps"])
         return step_times
 
-
-class StepTimeTest(StepTimeTestCase):
     def test_short_incast_avoids_a_silently_dead_link_in_later_steps(self) -> None:
         # A step that avoids the link takes 31 us.
         self.assertLess(self.measure_step_times(DEAD_RECEIVER_LINK)[-1], 60_000)
@@ -49,9 +43,6 @@ class StepTimeTest(StepTimeTestCase):
         step_times = self.measure_step_times(REPAIRED_PLANE)
         self.assertLess(step_times[-1], 1.3 * step_times[0])
 
-
-class KnownIssueStepTimeTest(StepTimeTestCase):
-    @unittest.expectedFailure
     def test_crashed_sender_of_high_priority_loses_its_share(self) -> None:
         step_times = self.measure_step_times(CRASHED_SENDER, expected_status=1)
         self.assertLess(step_times[-1], 2.5 * step_times[0])
