@@ -46,3 +46,50 @@ What did not need a repair:
 - The outside judges are unchanged by default, and `spray` must now agree with them within 0.02 instead of 0.05.
 - Bytes appended to a killed run's CSV file are lost at a resume. 0.3.0 truncated them too.
 - A list row with the header's field count is read as written, so `1,9,131,072,0` under five columns is 131 bytes, where 0.3.0 refused it. That is the documented price of the two rules.
+
+## The transport, the provider, UDP and the suspects
+
+No fault test of these areas lost a seed, and no workload or timing became easier. Most changes turn an expected failure into a plain test with the same inputs.
+
+| Weaker cases | What passed unnoticed | Repair |
+| --- | --- | --- |
+| The provider's tests all set `SPRAY_ON_PEER_FAILURE=report`, apart from those of the policy | Under the default: an inject that fails during `fi_close` without ending the process, and an exit for a failed peer that no operation names | Two cases in `ProviderFailurePolicyTest`. Each fails with its defect planted |
+| A test of 64 NICs that corrupt 2% forbade any row for a plane, and now only a confirmed one | 0.3.0 wrote no row. Now 14 of 27 candidates are healthy | None: docs/suspects.md states that limit |
+| The test of a dead leaf under an incast expected one row, and now accepts any candidates after it | A group of any size | Open |
+
+The first version of the inject's case passed with its defect: before the first contact `fi_inject` returns `-FI_EAGAIN` until the peer has failed, so the close never began.
+
+With `exit` in place of `report`, 112 of the provider's 134 fast tests pass. The other 22 test a failed peer or a lost cluster, and end with the provider's message.
+
+### The gray NIC link
+
+A bound on step time, 1.02 of the healthy 334.8 us, replaced the expected failure that long writes leave a NIC link that drops 2%. Planted defects, on the test's three seeds:
+
+| Defect | Step, us | The test |
+| --- | --- | --- |
+| None | 339.4 to 339.9 | Passes; the limit is 341.5 |
+| A port with a penalty is avoided whatever the slack | 375.6 to 376.2 | Fails |
+| Losses are detected only at the loss timeout | 346.1 to 361.7 | Fails |
+| It is never avoided, not even by the last packets | 344.1 to 347.1 | Fails |
+| A partial ACK does not shorten the stripe's timer | 341.4 to 344.2 | Fails, on two seeds |
+| `avoid_lossy_ports` does nothing | As with none | Passes: it has no effect in this scenario |
+
+### The suspects' tests
+
+`assert_exact_diagnosis` accepts a group of any size, so a model could pass by listing more candidates. It has not, overall. In the 201 runs of `suspects_miss_test.py`, with 574 faults:
+
+| | 0.3.0 | The first likelihood model |
+| --- | --: | --: |
+| Rows | 814 | 676 |
+| Healthy rows | 367 | 154, none confirmed |
+| Confirmed faults | | 442 |
+
+Six cases have more healthy candidates than before, by over one a run.
+
+### Changed by design
+
+- Seed 11 of the uneven all-to-all beside a dead link became an expected failure with the exact pace test, not with a change of the transport ([verdict-records.md](verdict-records.md)).
+- `SlowFailedPeerTest` sets the 5 s that were its default, and also requires the provider's message. `SlowOutageTest` covers the default timeout.
+- A close no longer lingers for 60 ms. `SlowCloseAnswersFirstQueryDuringTheClose` has one attempt instead of 50, and the two expected failures of late or lost queries pass.
+- `ProviderMemoryTest` tests the new limit. The default's extension to 16 times `kMaxBufferedSize` is still in `ProviderProgressTest`.
+- Four cases of `EstimateTest` compare one leaf's estimate instead of the run's. Two would fail on the run's, because the analysis of the packet logs now sets a floor of 65 MiB there. With one and four lossy planes, the measured peaks are 63 and 76 MiB.

@@ -58,6 +58,41 @@ TEST_F(ProviderFailurePolicyTest, FailedReceiveEndsTheProcess) {
   EXPECT_EXIT(use_closed_peer(post_receive), ExitedWithCode(1), "SPRAY_ON_PEER_FAILURE=report");
 }
 
+TEST_F(ProviderFailurePolicyTest, InjectThatFailsDuringTheCloseEndsTheProcess) {
+  const auto inject_and_close = [] {
+    setenv("SPRAY_TIMEOUT_MS", "2000", 1);
+    FabricNode node;
+    FabricNode peer;
+    const fi_addr_t address = node.insert_peer(peer);
+    // Before the first contact, fi_inject would wait for the peer.
+    ASSERT_EQ(fi_send(node.endpoint, "", 0, nullptr, address, nullptr), 0);
+    ASSERT_EQ(node.wait_for_entry().err, 0);
+    peer.close_endpoint();
+    ASSERT_EQ(fi_inject(node.endpoint, "", 0, address), 0);
+    node.close_endpoint();
+  };
+  EXPECT_EXIT(inject_and_close(), ExitedWithCode(1), "its peer has ended");
+}
+
+TEST_F(ProviderFailurePolicyTest, FailedPeerEndsTheProcessOnlyWithAnOperation) {
+  const auto cancel_and_repeat_receive = [] {
+    FabricNode node(find_info(*make_hints(FI_MSG | FI_DIRECTED_RECV)));
+    const fi_addr_t address = node.insert_peer(FabricNode());
+    fi_context context{};
+    // The receive starts the detection of the failure.
+    ASSERT_EQ(fi_recv(node.endpoint, nullptr, 0, nullptr, address, &context), 0);
+    node.poll_queue();
+    ASSERT_EQ(fi_cancel(&node.endpoint->fid, &context), 0);
+    ASSERT_EQ(node.wait_for_entry().err, FI_ECANCELED);
+    const auto end_time = std::chrono::steady_clock::now() + std::chrono::seconds{1};
+    poll_until([&] { return std::chrono::steady_clock::now() > end_time; });
+    std::fputs("second receive\n", stderr);
+    ASSERT_EQ(fi_recv(node.endpoint, nullptr, 0, nullptr, address, &context), 0);
+    node.wait_for_entry();
+  };
+  EXPECT_EXIT(cancel_and_repeat_receive(), ExitedWithCode(1), "second receive\nspray: error: ");
+}
+
 TEST_F(ProviderFailurePolicyTest, RejectedWriteHasAnErrorEntry) {
   unsetenv("SPRAY_TIMEOUT_MS");
   FabricNode node;
