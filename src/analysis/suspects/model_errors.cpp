@@ -10,6 +10,8 @@ namespace {
 constexpr double kMinSurvival = 1 - kMaxProbability;
 // An interval with less than this share of a component's events explains none of them.
 constexpr double kMinEventShare = 0.25;
+constexpr double kMinPooledWeight = 64.0;
+constexpr double kMinPooledShare = 0.9;
 // A port's own signal outweighs any count of events.
 constexpr double kPortWeight = 1e12;
 
@@ -61,8 +63,13 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
                          scenario.fabric.port_buffer_size)) {
   for (const auto& [component, hypotheses] : model) {
     Finding& finding = findings_[component];
+    // The links of a switch can each have more of its events than one of its hypotheses has.
+    const ComponentIndex& components = table.get_components();
+    const bool is_switch = components.get_depth(components.get_site(component)) < ComponentIndex::kLinkDepth &&
+                           !components.spans_planes(component);
+    finding.is_pooled = is_pooled(components.get_component(component));
     const double event_weight =
-        is_pooled(table.get_components().get_component(component)) ? 1 / kMinEventShare : 1.0;
+        is_switch || finding.is_pooled ? 1 / kMinEventShare : 1.0;
     for (const Hypothesis& hypothesis : hypotheses) {
       const Cause cause = classify_cause(scenario, table, hypothesis);
       Picoseconds duration{0};
@@ -80,6 +87,19 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
       }
     }
   }
+}
+
+bool ModelErrors::is_behind_pooled_faults(ComponentId component, std::span<const EventId> events) const {
+  const auto count = static_cast<double>(std::ranges::count_if(events, [&](EventId id) {
+    const Event& event = table_.get_events()[id];
+    bool has_fault = false;
+    table_.get_components().visit_components(event.route, event.plane, [&](ComponentId other, SideMask /*sides*/) {
+      const auto entry = findings_.find(other);
+      has_fault |= other != component && entry != findings_.end() && entry->second.is_pooled && entry->second.weight >= kMinPooledWeight;
+    });
+    return has_fault && !is_port_signal(event.signal);
+  }));
+  return count >= kMinPooledShare * static_cast<double>(events.size());
 }
 
 double ModelErrors::bound_survival(ComponentId component, EventId id) const {

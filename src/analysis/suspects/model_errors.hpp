@@ -19,6 +19,10 @@ class ModelErrors {
   // event.
   [[nodiscard]] double bound_survival(ComponentId component, EventId id) const;
 
+  // Whether nearly all `events` are on routes through other faults among the links that entropy labels
+  // select. Some senders can keep meeting those while all others avoid them.
+  [[nodiscard]] bool is_behind_pooled_faults(ComponentId component, std::span<const EventId> events) const;
+
  private:
   // One hypothesis.
   struct Influence {
@@ -28,6 +32,7 @@ class ModelErrors {
   };
   struct Finding {
     double weight = 0.0;  // Its events, or more if it is certain for other reasons.
+    bool is_pooled = false;
     std::vector<Influence> influences;
   };
 

@@ -13,7 +13,7 @@
 namespace spray::suspects {
 
 // A confirmed suspect has a score that is this much above that of any explanation without it.
-inline constexpr double kConfirmationMargin = 5.0;
+inline constexpr double kConfirmationMargin = 4.0;
 
 // Hypotheses, by their component.
 using Model = std::map<ComponentId, std::vector<Hypothesis>>;
@@ -97,6 +97,8 @@ class ModelSearch {
   bool extend_known_links(ComponentId component);
   // Replaces each set of components by one that contains them, if that raises the score.
   bool merge_components();
+  // Adds to the `children` of a leaf the NIC links at the other ends of its routes, which can stand for its own.
+  void add_peer_links(ComponentId parent, std::vector<ComponentId>& children) const;
   bool merge_children(ComponentId parent, std::span<const ComponentId> children);
 
   const ObservationTable& table_;

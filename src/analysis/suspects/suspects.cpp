@@ -21,6 +21,8 @@ constexpr double kMinListedGain = 2.0;
 // factor.
 constexpr double kMisfitMargin = 0.04;
 constexpr double kEstimateMargin = 0.2;
+// The log odds that a switch is faulty, once its set is confirmed.
+constexpr double kMemberBonus = 4.0;
 // About what a link pays for its choice and its interval.
 constexpr double kLinkCost = 12.0;
 constexpr double kMaxSmallPartShare = 0.3;
@@ -37,7 +39,7 @@ struct Assessment {
   ComponentId component = 0;
   std::vector<Hypothesis> hypotheses;
   double gain = 0.0;
-  bool is_certain = true;  // Congestion is refuted.
+  bool is_certain = true;  // No cause outside the model can explain it.
   std::vector<Rival> rivals{};
 
   [[nodiscard]] bool is_confirmed() const {
@@ -181,7 +183,7 @@ class SuspectFinder {
         });
       }
       std::erase_if(hypotheses, [](const Hypothesis& entry) { return entry.events.empty(); });
-      assessments_.push_back(assess_component(member, std::move(hypotheses), 0.0));
+      assessments_.push_back(assess_component(member, std::move(hypotheses), -kMemberBonus));
     }
   }
 
@@ -212,7 +214,7 @@ class SuspectFinder {
     }
     Assessment assessment =
         assess_component(component, std::move(faults), search_.compute_component_cost(component));
-    assessment.is_certain = is_certain;
+    assessment.is_certain = is_certain && !errors_.is_behind_pooled_faults(component, list_events(assessment.hypotheses));
     for (const ComponentId parent : search_.list_rival_parents(component)) {
       assessment.rivals.push_back({0.0, {parent}});
     }

@@ -1,7 +1,6 @@
 #include "analysis/suspects/symptoms.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 #include <unordered_set>
 
@@ -47,9 +46,6 @@ double compute_relative_load(const ObservationTable& table, ComponentId id, std:
     return (own_count + 1) * (plane_count - 1) / (site_count - own_count + 1);
   };
   const SiteId site = components.get_site(id);
-  if (plane_count == 1) {
-    return HUGE_VAL;
-  }
   return compute_ratio(site) / (site == ComponentIndex::kFabricSite
                                     ? 1.0
                                     : std::min(compute_ratio(ComponentIndex::kFabricSite), 1.0));
@@ -227,8 +223,10 @@ Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
       (signal == Signal::kReportedLost && has_unexplained_losses(table, hypothesis))) {
     return Cause::kFault;
   }
-  // Spraying loads the planes alike, so congestion shows in all of them.
-  if (table.get_components().spans_planes(id)) {
+  // Spraying loads the planes alike, so congestion shows in all of them. Without it, nothing refutes congestion.
+  if (table.get_components().spans_planes(id) || scenario.fabric.plane_count == 1 ||
+      scenario.fabric.nic_ports == NicPorts::kOnePlane ||
+      scenario.transport.path_selection == transport::PathSelection::kSinglePath) {
     return Cause::kCongestion;
   }
   const double load = compute_relative_load(
