@@ -12,7 +12,7 @@ namespace {
 // variance of a quarter of the links, each with half of its events at other links too.
 constexpr double kUniformShape = 25.0;
 constexpr double kSubsetShape = 1.3;
-// By depth. The more links a component has, the likelier it is that several fail together.
+// By depth. Several NICs, or links of a plane, fail together more often than those of one switch.
 constexpr std::array kMinUniformScores{2.0, -0.5};
 constexpr std::size_t kMinMemberEventCount = 3;
 
@@ -83,8 +83,11 @@ std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable
       excesses.emplace_back(expected_count - static_cast<double>(count), get_link_id(links[index]));
     }
   }
+  const bool has_whole_nics =
+      components.spans_planes(component) && components.is_endpoint(links.front());
   // No subset loses most packets.
-  if (score >= kMinUniformScores.at(components.get_depth(site)) || 2 * event_total > packet_total) {
+  if (score >= kMinUniformScores.at(has_whole_nics ? 0 : components.get_depth(site)) ||
+      2 * event_total > packet_total) {
     return std::nullopt;
   }
   std::ranges::sort(excesses);

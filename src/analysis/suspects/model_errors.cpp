@@ -65,11 +65,11 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
     Finding& finding = findings_[component];
     // The links of a switch can each have more of its events than one of its hypotheses has.
     const ComponentIndex& components = table.get_components();
-    const bool is_switch = components.get_depth(components.get_site(component)) < ComponentIndex::kLinkDepth &&
-                           !components.spans_planes(component);
+    const bool is_switch =
+        components.get_depth(components.get_site(component)) < ComponentIndex::kLinkDepth &&
+        !components.spans_planes(component);
     finding.is_pooled = is_pooled(components.get_component(component));
-    const double event_weight =
-        is_switch || finding.is_pooled ? 1 / kMinEventShare : 1.0;
+    const double event_weight = is_switch || finding.is_pooled ? 1 / kMinEventShare : 1.0;
     for (const Hypothesis& hypothesis : hypotheses) {
       const Cause cause = classify_cause(scenario, table, hypothesis);
       Picoseconds duration{0};
@@ -89,14 +89,17 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
   }
 }
 
-bool ModelErrors::is_behind_pooled_faults(ComponentId component, std::span<const EventId> events) const {
+bool ModelErrors::is_behind_pooled_faults(ComponentId component,
+                                          std::span<const EventId> events) const {
   const auto count = static_cast<double>(std::ranges::count_if(events, [&](EventId id) {
     const Event& event = table_.get_events()[id];
     bool has_fault = false;
-    table_.get_components().visit_components(event.route, event.plane, [&](ComponentId other, SideMask /*sides*/) {
-      const auto entry = findings_.find(other);
-      has_fault |= other != component && entry != findings_.end() && entry->second.is_pooled && entry->second.weight >= kMinPooledWeight;
-    });
+    table_.get_components().visit_components(
+        event.route, event.plane, [&](ComponentId other, SideMask /*sides*/) {
+          const auto entry = findings_.find(other);
+          has_fault |= other != component && entry != findings_.end() && entry->second.is_pooled &&
+                       entry->second.weight >= kMinPooledWeight;
+        });
     return has_fault && !is_port_signal(event.signal);
   }));
   return count >= kMinPooledShare * static_cast<double>(events.size());

@@ -19,9 +19,10 @@ class ModelErrors {
   // event.
   [[nodiscard]] double bound_survival(ComponentId component, EventId id) const;
 
-  // Whether nearly all `events` are on routes through other faults among the links that entropy labels
-  // select. Some senders can keep meeting those while all others avoid them.
-  [[nodiscard]] bool is_behind_pooled_faults(ComponentId component, std::span<const EventId> events) const;
+  // Whether nearly all `events` are on routes through other faults among the links that entropy
+  // labels select. Some senders can keep meeting those while all others avoid them.
+  [[nodiscard]] bool is_behind_pooled_faults(ComponentId component,
+                                             std::span<const EventId> events) const;
 
  private:
   // One hypothesis.

@@ -66,15 +66,18 @@ std::vector<ComponentId> list_concurrent_components(const Model& model) {
 }
 
 // Whether `parent` is a leaf, and `ids` have as many NICs or NIC links as it has, or nearly.
-bool covers_leaf_ports(const ComponentIndex& components, ComponentId parent, std::span<const ComponentId> ids) {
+bool covers_leaf_ports(const ComponentIndex& components, ComponentId parent,
+                       std::span<const ComponentId> ids) {
   if (components.get_component(parent).target != FaultTarget::kLeaf) {
     return false;
   }
   const auto count = static_cast<std::size_t>(std::ranges::count_if(ids, [&](ComponentId id) {
-    return components.is_endpoint(components.get_site(id)) && components.is_link(components.get_site(id)) &&
+    return components.is_endpoint(components.get_site(id)) &&
+           components.is_link(components.get_site(id)) &&
            components.spans_planes(id) == components.spans_planes(parent);
   }));
-  return count >= kMinPortCount && 8 * count >= 7 * components.list_inner_links(components.get_site(parent)).size();
+  return count >= kMinPortCount &&
+         8 * count >= 7 * components.list_inner_links(components.get_site(parent)).size();
 }
 
 }  // namespace
@@ -278,18 +281,22 @@ bool ModelSearch::merge_components() {
 
 void ModelSearch::add_peer_links(ComponentId parent, std::vector<ComponentId>& children) const {
   const ComponentIndex& components = table_.get_components();
-  if (components.get_component(parent).target != FaultTarget::kLeaf || children.size() < kMinPortCount) {
+  if (components.get_component(parent).target != FaultTarget::kLeaf ||
+      children.size() < kMinPortCount) {
     return;
   }
   const auto is_on_parent = [&](EventId id) {
     bool has_parent = false;
-    components.visit_components(table_.get_events()[id].route, table_.get_events()[id].plane,
-                                [&](ComponentId other, SideMask /*sides*/) { has_parent |= other == parent; });
+    components.visit_components(
+        table_.get_events()[id].route, table_.get_events()[id].plane,
+        [&](ComponentId other, SideMask /*sides*/) { has_parent |= other == parent; });
     return has_parent;
   };
   for (const auto& [other, hypotheses] : model_) {
-    if (components.is_link(components.get_site(other)) && components.is_endpoint(components.get_site(other)) &&
-        std::ranges::all_of(hypotheses.front().events, is_on_parent) && !components.contains(parent, other)) {
+    if (components.is_link(components.get_site(other)) &&
+        components.is_endpoint(components.get_site(other)) &&
+        std::ranges::all_of(hypotheses.front().events, is_on_parent) &&
+        !components.contains(parent, other)) {
       children.push_back(other);
     }
   }
@@ -307,15 +314,18 @@ bool ModelSearch::merge_children(ComponentId parent, std::span<const ComponentId
   Likelihood::Fit fit = fit_component(parent, events);
   double gain = fit.gain - compute_component_cost(parent);
   const std::vector<ComponentId> concurrent_children = list_concurrent_components(removed);
-  const bool has_all_ports = covers_leaf_ports(table_.get_components(), parent, concurrent_children);
-  const double max_loss = kMaxMergeLoss * (has_all_ports ? 2 : 1) * static_cast<double>(events.size());
+  const bool has_all_ports =
+      covers_leaf_ports(table_.get_components(), parent, concurrent_children);
+  const double max_loss =
+      kMaxMergeLoss * (has_all_ports ? 2 : 1) * static_cast<double>(events.size());
   if (gain <= 0 || gain < old_gain - kConfirmationMargin - max_loss) {
     add_model(std::move(removed));
     return false;
   }
   // If all parts of a component fail together, the component has failed. They gain only from its
   // misfit.
-  const bool is_whole = has_all_ports || (gain > old_gain - kMaxMisfit * static_cast<double>(events.size()) &&
+  const bool is_whole =
+      has_all_ports || (gain > old_gain - kMaxMisfit * static_cast<double>(events.size()) &&
                         table_.get_components().is_covered(parent, concurrent_children));
   add_model({{parent, std::move(fit.hypotheses)}});
   if (is_whole) {

@@ -97,7 +97,8 @@ class ModelSearch {
   bool extend_known_links(ComponentId component);
   // Replaces each set of components by one that contains them, if that raises the score.
   bool merge_components();
-  // Adds to the `children` of a leaf the NIC links at the other ends of its routes, which can stand for its own.
+  // Adds to the `children` of a leaf the NIC links at the other ends of its routes, which can stand
+  // for its own.
   void add_peer_links(ComponentId parent, std::vector<ComponentId>& children) const;
   bool merge_children(ComponentId parent, std::span<const ComponentId> children);
 

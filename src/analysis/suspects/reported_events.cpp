@@ -9,6 +9,9 @@ namespace {
 
 // Of one signal: all at one switch, and the doubtful ones in one plane.
 constexpr double kMaxEpochEventCount = 256.0;
+// And in the whole run: all on one link, and the doubtful ones in one plane.
+constexpr double kMaxLinkEventCount = 64.0;
+constexpr double kMaxDoubtfulEventCount = 2048.0;
 constexpr double kMinFalseLossShare = 0.5;
 
 // Calls `visit(events, count)`, where `count` includes the events on the routes outside the sample.
@@ -65,18 +68,23 @@ class EventLister {
           {route.source, route.destination, route.spine}, [&](SiteId site, SideMask /*sides*/) {
             const int depth = components_.get_depth(site);
             if (depth == 0 ? is_doubtful : depth == 1 && !components_.is_host(site)) {
-              visit(
-                  loads[hash_values(site, route.plane, route.first_time.count() >> epoch_shift_)]);
+              visit(loads[hash_values(site, route.plane, route.first_time.count() >> epoch_shift_)],
+                    kMaxEpochEventCount);
+            }
+            if (depth == ComponentIndex::kLinkDepth) {
+              visit(loads[hash_values(site, route.plane)], kMaxLinkEventCount);
+            } else if (depth == 0 && is_doubtful) {
+              visit(loads[hash_values(site, route.plane)], kMaxDoubtfulEventCount);
             }
           });
     };
     visit_routes(kind, [&](const RouteEvents& route, double /*count*/) {
-      visit_loads(route, [](double& load) { load += 1 / kMaxEpochEventCount; });
+      visit_loads(route, [](double& load, double limit) { load += 1 / limit; });
     });
     std::uint64_t index = 0;
     visit_routes(kind, [&](const RouteEvents& route, double count) {
       double period = 1.0;
-      visit_loads(route, [&](double load) { period = std::max(period, load); });
+      visit_loads(route, [&](double load, double /*limit*/) { period = std::max(period, load); });
       if (convert_to_unit_interval(mix_bits(++index)) * period < 1) {
         events.push_back({.route = {route.source, route.destination, route.spine},
                           .plane = static_cast<std::uint8_t>(route.plane),

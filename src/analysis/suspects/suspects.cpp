@@ -214,7 +214,8 @@ class SuspectFinder {
     }
     Assessment assessment =
         assess_component(component, std::move(faults), search_.compute_component_cost(component));
-    assessment.is_certain = is_certain && !errors_.is_behind_pooled_faults(component, list_events(assessment.hypotheses));
+    assessment.is_certain = is_certain && !errors_.is_behind_pooled_faults(
+                                              component, list_events(assessment.hypotheses));
     for (const ComponentId parent : search_.list_rival_parents(component)) {
       assessment.rivals.push_back({0.0, {parent}});
     }

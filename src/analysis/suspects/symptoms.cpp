@@ -18,7 +18,7 @@ constexpr int kBurstRoundTripCount = 3;
 // A queue builds only on a link that is offered at least as much as its counterparts in the other
 // planes. With less than these shares of their traffic, congestion is doubtful, and is refuted.
 constexpr double kMaxDoubtfulLoad = 0.75;
-constexpr double kMaxRefutingLoad = 0.6;
+constexpr double kMaxRefutingLoad = 0.35;
 constexpr std::size_t kMinRefutingEventCount = 8;
 constexpr std::size_t kMaxLossesPerLateEvent = 16;
 constexpr double kMinQueueDelayRatio = 1.4;  // Of the 90th percentile to the 10th.
@@ -70,6 +70,27 @@ bool has_unexplained_losses(const ObservationTable& table, const Hypothesis& hyp
     }
   }
   return 2 * std::max(false_count, doubtful_count) < sum_counts(table, hypothesis.events);
+}
+
+// Whether queues that their bounds missed can have caused the logged events. Without trimming they
+// drop data, but no control packet, and corrupt nothing.
+bool is_within_bound_error(const FabricConfig& fabric, const ObservationTable& table,
+                           const Hypothesis& hypothesis) {
+  if (hypothesis.population.signal == Signal::kLateData) {
+    return hypothesis.events.size() < kMinRefutingEventCount;
+  }
+  if (hypothesis.population.signal != Signal::kLost || fabric.trimming) {
+    return false;
+  }
+  return std::ranges::all_of(hypothesis.events,
+                             [&](EventId id) {
+                               return table.get_events()[id].is_data &&
+                                      !table.get_events()[id].is_corrupt;
+                             }) &&
+         std::ranges::any_of(hypothesis.events, [&](EventId id) {
+           return table.get_counters().is_congested(table.get_events()[id].route,
+                                                    table.get_events()[id].time);
+         });
 }
 
 std::size_t count_logged_outages(const Scenario& scenario, const Hypothesis& hypothesis) {
@@ -219,11 +240,15 @@ std::string_view get_symptom_name(Symptom symptom) {
 Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
                      const Hypothesis& hypothesis) {
   const auto [id, signal, sides] = hypothesis.population;
+  if (is_within_bound_error(scenario.fabric, table, hypothesis)) {
+    return Cause::kUndecided;
+  }
   if (signal < Signal::kReportedLost ||
       (signal == Signal::kReportedLost && has_unexplained_losses(table, hypothesis))) {
     return Cause::kFault;
   }
-  // Spraying loads the planes alike, so congestion shows in all of them. Without it, nothing refutes congestion.
+  // Spraying loads the planes alike, so congestion shows in all of them. Without it, nothing
+  // refutes congestion.
   if (table.get_components().spans_planes(id) || scenario.fabric.plane_count == 1 ||
       scenario.fabric.nic_ports == NicPorts::kOnePlane ||
       scenario.transport.path_selection == transport::PathSelection::kSinglePath) {

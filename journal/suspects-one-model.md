@@ -1,0 +1,65 @@
+# Suspects: one likelihood model
+
+This replaces the designs of [suspects.md](suspects.md), [suspects-in-time.md](suspects-in-time.md) and [suspects-delivery-log.md](suspects-delivery-log.md).
+
+## Problem
+
+Thirteen order-dependent passes (7,687 lines) added, merged and removed each other's results. Each fixed one scenario, and some kinds of run still named a healthy
+component in 14% of seeds. The root was the evidence: a loss that a sender declares can be a late packet, a lost ACK or an overflow, and a threshold had to guess which.
+
+## Evidence
+
+| Option | Result |
+| --- | --- |
+| Declared losses and delays alone | They depend on the transport. In the main job's last 30 us, 73,000 packets were declared lost, and 59,000 duplicates arrived |
+| The receiver tracks incomplete stripes | Exact at any size, but a table access for each packet, and blind to whole stripes. Not built |
+| The fabric reports each drop | It is not what an endpoint sees. Not built |
+| Replaying the queues from the send times | A second simulator, which fails on a sample. Not built |
+| **Joined logs with port timestamps, control packets included, and a bound on each queue** | Chosen. Control packets pass the data queues, so they show a delay or a loss at full load, and probes keep watching a link that senders avoid |
+| **Declared events, only if the logs are a sample** | Needed as well: the main job logs one stripe in 36,801, and a gray link loses about 35 packets |
+
+The bound on a queue is the bytes of the logged packets that can be at its port at one time, each from its earliest entry for as long as its whole delay.
+
+Counters for each link took every packet before. They now take one stripe in 32, so an unsampled, unmarked packet costs a hash of its header and no memory access.
+
+## Steps
+
+Confirmed rows that were healthy, or only a part of a faulty component, and the share of lasting faults that were confirmed. The transport changed between some rows.
+
+| Step | Seeds | Healthy | Part | Of rows | Lasting |
+| --- | --- | ---: | ---: | ---: | ---: |
+| First version | 1-200 | 73 | 106 | 530 | 69% |
+| The timestamps' rounding in the queue bound; corrupt counts as lost; a plane is crossed twice between leaves | 1-200 | 14 | 41 | 432 | 79% |
+| A cost for each event that grows with a component's depth; a start costs log(packets x rate); the subset test | 1-200 | 37 | 0 | 432 | 81% |
+| A cost of 0.8 n^(3/4) for n events in place of the first of those | 1-200 | 2 | 5 | 421 | 88% |
+| Edges of a long outage do not count; merges | 1-400 | 13 | 0 | 777 | 87% |
+| An outage needs events in its middle; port signals outrank counts | 1-400 | 0 | 0 | 766 | 87% |
+| Long outages pay no size cost; rivals are refunded their intervals | 401-1000 | 4 | 13 | 961 | 73% |
+| The refund only for outages of a small part; all parts of a component merge into it | 401-1000 | 4 | 25 | 1,104 | 84% |
+| A margin of 4 for 5; a bonus for the members of a confirmed set; a smaller control log | 401-1000 | 11 | 22 | 1,194 | 86% |
+@FINAL@
+
+## Wrong guesses
+
+- **A sharper likelihood is a better one.** With thousands of events, any misfit of a switch's fault is worth hundreds of nats to its links, so the fault was split. Most of the work was to make the score
+  indifferent to misfit without making it blind.
+- **Narrow components should pay more for each event.** That broke true ties: with two leaves a spine was confirmed for its link. The cost must depend on the number of hypotheses, not on their kind.
+- **A cost for each event that is waived where another hypothesis explains it.** Two hypotheses then covered each other's events, and neither paid. A dead leaf was replaced by the three others.
+- **Ignoring the edges of short outages too.** Parts chose tighter intervals than the whole, and 16 parts were confirmed in one run. Reverted.
+- **A plane is one component on a route.** A plane's loss is exactly that of all its leaves, since a route between leaves has twice the links. The leaves won until the plane was counted twice.
+- **Trimmed packets say nothing about loss.** Leaving them out made an incast's first burst look like an outage.
+- **One multiplication is enough for the sampling hash.** Sequences advance by 8, and 8 times the golden ratio is near an integer, so stripes were selected in runs of nine and whole queues were unlogged.
+- **A wide component's logged stripes show its traffic in time.** Most windows of a sparse log have none, and the search chose those. The estimate now has one prior stripe for each window.
+- **Greedy addition, with removal and swaps, finds the optimum.** A wide component that is added first absorbs single events of a link. It lost 2 of the main job's 26 to a congested link index, until a link could be split off.
+  When only probes to dead NICs are left, a plane explains them as well as the NICs do.
+- **A link that carried less than in the other planes was avoided.** Not with single paths: one healthy run confirmed 8 links.
+
+## Released behavior that changed
+
+- Rows are ordered by status, then by the capacity and time that they took, not by symptom. A single short outage is `down`, not `flapping`.
+- A leaf with few active NICs is a candidate beside their links. A NIC that loses in one direction is named alone, since its lost ACKs tell it from its peer.
+- The packets of attached clients are logged too, or their queues would read as faults.
+
+## Cost
+
+@COST@
