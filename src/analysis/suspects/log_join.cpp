@@ -13,7 +13,7 @@ namespace spray::suspects {
 namespace {
 
 // Of one logged signal in one plane. Beyond it, the signal uses a sample of that plane's stripes.
-constexpr std::size_t kMaxEventCount = 4096;
+constexpr std::size_t kMaxEventCount = 2048;
 
 // For the few packets that the join leaves out.
 constexpr double kWaitMargin = 1.02;

@@ -40,7 +40,8 @@ BySignal<double> bound_survivals(const Scenario& scenario, const ObservationTabl
       count_outages(scenario, table, hypothesis) != 0 ||
       (!is_lateness &&
        is_pooled(table.get_components().get_component(hypothesis.population.component)));
-  if (is_outage) {
+  // Reports have only rough times.
+  if (is_outage && !is_reported_signal(signal)) {
     survivals[Signal::kLost] = kMinSurvival;
   }
   // A queue's delay has no bound, and senders take late packets for lost.
@@ -127,8 +128,8 @@ double ModelErrors::bound_survival(ComponentId component, EventId id) const {
             near_count += interval->event_count;
           }
           // A stray interval of a fault says little.
-          const double usual_count = static_cast<double>(hypothesis->events.size()) /
-                                     static_cast<double>(hypothesis->intervals.size());
+          const auto usual_count = static_cast<double>(
+              std::ranges::max(hypothesis->intervals, {}, &Interval::event_count).event_count);
           if ((hypothesis->population.sides & sides) != 0 && near_count != 0 &&
               static_cast<double>(near_count) >= kMinEventShare * std::min(weight, usual_count)) {
             survival = std::min(survival, survivals[event.signal]);

@@ -16,7 +16,7 @@ constexpr double kMinImprovement = 0.5;
 constexpr int kMaxRoundCount = 3;
 constexpr std::size_t kMinPortCount = 4;
 constexpr double kMinCoveredShare = 0.9;
-constexpr std::size_t kMaxMinorEventCount = 8;
+constexpr std::size_t kMinorIntervalRatio = 3;
 constexpr double kMaxMisfit = 0.7;  // For each event.
 // A parent that alone loses more for each event cannot replace its children.
 constexpr double kMaxMergeLoss = 1.0;
@@ -176,13 +176,18 @@ bool ModelSearch::replace_component(ComponentId component) {
 
 ModelSearch::Alternatives ModelSearch::release_minor_intervals(
     ComponentId component, std::span<const Hypothesis> hypotheses) {
+  std::size_t largest_count = 0;
+  for (const Hypothesis& hypothesis : hypotheses) {
+    largest_count =
+        std::max(largest_count,
+                 std::ranges::max(hypothesis.intervals, {}, &Interval::event_count).event_count);
+  }
   std::vector<EventId> minor_events;
   for (const Hypothesis& hypothesis : hypotheses) {
     auto event = hypothesis.events.begin();
     for (const Interval& interval : hypothesis.intervals) {
       const auto end = event + static_cast<std::ptrdiff_t>(interval.event_count);
-      if (interval.event_count <= kMaxMinorEventCount &&
-          kMaxMinorEventCount * interval.event_count < hypothesis.events.size()) {
+      if (kMinorIntervalRatio * interval.event_count < largest_count) {
         minor_events.insert(minor_events.end(), event, end);
       }
       event = end;
@@ -245,7 +250,7 @@ bool ModelSearch::extend_known_links(ComponentId component) {
       add_model({{link, std::move(fit.hypotheses)}});
     }
   }
-  if (gain > 0) {
+  if (gain > -kConfirmationMargin) {
     return true;
   }
   for (const auto& [link, ids] : link_events) {

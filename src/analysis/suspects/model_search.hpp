@@ -93,7 +93,8 @@ class ModelSearch {
   // These return whether they changed the model's components.
   // Replaces the component by the best explanation of its events, with it or without.
   bool replace_component(ComponentId component);
-  // Removes the component if the links and hosts of the model, refitted, explain its events better.
+  // Removes the component if the links and hosts of the model, refitted, explain its events nearly
+  // as well or better.
   bool extend_known_links(ComponentId component);
   // Replaces each set of components by one that contains them, if that raises the score.
   bool merge_components();

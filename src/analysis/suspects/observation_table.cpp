@@ -63,7 +63,7 @@ class ObservationTable::StripeCounter {
 
  private:
   static constexpr std::size_t kBlockSize = 16;
-  static constexpr std::size_t kMinSummedEntryCount = 8 * kBlockSize;
+  static constexpr std::size_t kMinSummedEntryCount = 16 * kBlockSize;
 
   std::uint32_t add_entries(std::size_t end) {
     for (; position_ < end; ++position_) {

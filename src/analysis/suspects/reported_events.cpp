@@ -12,6 +12,8 @@ constexpr double kMaxEpochEventCount = 256.0;
 // And in the whole run: all on one link, and the doubtful ones in one plane.
 constexpr double kMaxLinkEventCount = 64.0;
 constexpr double kMaxDoubtfulEventCount = 2048.0;
+// The limit for a link weakens it against its switch, so it applies only beyond this.
+constexpr std::size_t kMaxUnlimitedRouteCount = 1 << 15;
 constexpr double kMinFalseLossShare = 0.5;
 
 // Calls `visit(events, count)`, where `count` includes the events on the routes outside the sample.
@@ -61,6 +63,9 @@ class EventLister {
   }
 
   void append_events(EventKind kind, Signal signal, std::vector<Event>& events) const {
+    std::size_t route_count = 0;
+    visit_routes(kind, [&](const RouteEvents& /*route*/, double /*count*/) { ++route_count; });
+    const bool limits_links = route_count > kMaxUnlimitedRouteCount;
     std::unordered_map<std::uint64_t, double> loads;  // The events, over their limit.
     const auto visit_loads = [&](const RouteEvents& route, auto visit) {
       const bool is_doubtful = is_in_doubt(kind, route);
@@ -71,7 +76,7 @@ class EventLister {
               visit(loads[hash_values(site, route.plane, route.first_time.count() >> epoch_shift_)],
                     kMaxEpochEventCount);
             }
-            if (depth == ComponentIndex::kLinkDepth) {
+            if (depth == ComponentIndex::kLinkDepth && limits_links) {
               visit(loads[hash_values(site, route.plane)], kMaxLinkEventCount);
             } else if (depth == 0 && is_doubtful) {
               visit(loads[hash_values(site, route.plane)], kMaxDoubtfulEventCount);

@@ -20,7 +20,7 @@ constexpr double kMinListedGain = 2.0;
 // an estimate. The second is added if both hold, since each estimate can be wrong by a common
 // factor.
 constexpr double kMisfitMargin = 0.04;
-constexpr double kEstimateMargin = 0.2;
+constexpr double kEstimateMargin = 0.1;
 // The log odds that a switch is faulty, once its set is confirmed.
 constexpr double kMemberBonus = 4.0;
 // About what a link pays for its choice and its interval.
