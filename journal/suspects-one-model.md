@@ -37,7 +37,12 @@ Confirmed rows that were healthy, or only a part of a faulty component, and the 
 | Long outages pay no size cost; rivals are refunded their intervals | 401-1000 | 4 | 13 | 961 | 73% |
 | The refund only for outages of a small part; all parts of a component merge into it | 401-1000 | 4 | 25 | 1,104 | 84% |
 | A margin of 4 for 5; a bonus for the members of a confirmed set; a smaller control log | 401-1000 | 11 | 22 | 1,194 | 86% |
-@FINAL@
+| Not tuned on: ports of a leaf merge into it | 7100001-7102000 | 48 | 42 | 3,928 | 85% |
+| Not tuned on: lost data without a lost control packet, beside marks, is no proof; a load of 0.35 for 0.6 refutes congestion | 8200001-8202000 | 20 | 18 | 4,050 | 89% |
+| Not tuned on: a switch releases its weak hypotheses; 2,048 events for each plane | 9500001-9502000 | 10 | 34 | 3,888 | 88% |
+
+The last two rows differ by less than two sets of seeds do. The target of 0.1% healthy rows is missed. In the first of those sets, the largest groups were overflows with single paths,
+leaves of several lossy NICs, and spines with all but two links dead. After the last survey, released intervals were kept from going to wider components.
 
 ## Wrong guesses
 
@@ -62,4 +67,6 @@ Confirmed rows that were healthy, or only a part of a faulty component, and the 
 
 ## Cost
 
-@COST@
+The model has 4,700 lines, not the planned 3,500. The main job's saved evidence takes 7 s, where the passes took 0.8 to 1.6. It was 37 s before each switch's reports were limited to 256 in an epoch.
+With 328 dead links on 1,024 hosts the search did not end in minutes, and takes 15 s with 64 reports for each link. It then confirmed 338 of 362 faults and one healthy link.
+A healthy run of 375,000 packets went from 0.09 to 0.19 s and from 21 to 62 MB, with an earlier join. The cost for each packet of a large run was not timed.

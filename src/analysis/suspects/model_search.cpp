@@ -195,8 +195,11 @@ ModelSearch::Alternatives ModelSearch::release_minor_intervals(
   }
   std::ranges::sort(minor_events);
   minor_events.erase(std::unique(minor_events.begin(), minor_events.end()), minor_events.end());
-  Alternatives result =
-      explain_events(minor_events, {[&](ComponentId other) { return other != component; }});
+  Alternatives result = explain_events(
+      minor_events, {[&, &components = table_.get_components()](ComponentId other) {
+        return other != component && components.get_depth(components.get_site(other)) >=
+                                         components.get_depth(components.get_site(component));
+      }});
   if (result.model.empty()) {
     return result;
   }
@@ -250,7 +253,7 @@ bool ModelSearch::extend_known_links(ComponentId component) {
       add_model({{link, std::move(fit.hypotheses)}});
     }
   }
-  if (gain > -kConfirmationMargin) {
+  if (gain > 0) {
     return true;
   }
   for (const auto& [link, ids] : link_events) {

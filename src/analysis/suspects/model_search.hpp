@@ -87,14 +87,13 @@ class ModelSearch {
   void add_model(Model model);
   // Moves the component from the model to `removed`, and returns what it had added to the score.
   double remove_component(ComponentId component, Model& removed);
-  // The component, once others have taken what they can of its intervals with few events.
+  // The component, once no wider ones have taken what they can of its intervals with few events.
   [[nodiscard]] Alternatives release_minor_intervals(ComponentId component,
                                                      std::span<const Hypothesis> hypotheses);
   // These return whether they changed the model's components.
   // Replaces the component by the best explanation of its events, with it or without.
   bool replace_component(ComponentId component);
-  // Removes the component if the links and hosts of the model, refitted, explain its events nearly
-  // as well or better.
+  // Removes the component if the links and hosts of the model, refitted, explain its events better.
   bool extend_known_links(ComponentId component);
   // Replaces each set of components by one that contains them, if that raises the score.
   bool merge_components();
