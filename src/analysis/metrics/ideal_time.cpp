@@ -61,7 +61,7 @@ class LeafCalculator {
   // From now on merges into `delays` what `faults` add to the bound of each resource. Both must
   // outlive the calculator.
   void measure_faults(const StepFaults& faults, FaultDelayTable& delays) {
-    fault_recorder_.emplace(context_, *bounds_, faults, delays);
+    fault_recorder_ = std::make_unique<FaultDelayRecorder>(context_, *bounds_, faults, delays);
   }
 
   // Takes the `writes` of `nic` in one block. Requires at least one.
@@ -296,7 +296,7 @@ class LeafCalculator {
   std::map<std::uint32_t, Block> blocks_;
   IdealBound shared_bound_;
   std::vector<Demand> demands_;  // Of the current segment.
-  std::optional<FaultDelayRecorder> fault_recorder_;
+  std::unique_ptr<FaultDelayRecorder> fault_recorder_;
   // Of the current NIC.
   std::uint32_t segment_count_ = 0;
   std::vector<Transfer> transfers_;

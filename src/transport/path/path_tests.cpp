@@ -14,7 +14,9 @@ constexpr std::uint32_t kMinNewExcessCount = 4;
 constexpr std::int64_t kTestPauseRttCount = 32;
 
 // A NIC with a port in `plane` on a random leaf other than its own and, if possible, `other_leaf`.
-NicId draw_remote_nic(NicContext& nic, std::uint32_t plane, std::uint32_t other_leaf) {
+// The last leaf may have none, if each NIC is in one plane.
+std::optional<NicId> draw_remote_nic(NicContext& nic, std::uint32_t plane,
+                                     std::uint32_t other_leaf) {
   const Topology& topology = *nic.profile->topology;
   const std::uint32_t leaf_count = topology.get_leaf_count();
   const auto get_leaf = [&](std::uint32_t offset) {
@@ -22,6 +24,11 @@ NicId draw_remote_nic(NicContext& nic, std::uint32_t plane, std::uint32_t other_
   };
   const std::uint32_t offset = nic.draw_below(leaf_count - 1);
   const std::uint32_t leaf = get_leaf(get_leaf(offset) == other_leaf ? offset + 1 : offset);
+  if (std::ranges::none_of(topology.get_leaf_nics(leaf), [&](NicId other) {
+        return (topology.get_location(other).plane_mask >> plane & 1) != 0;
+      })) {
+    return std::nullopt;
+  }
   return LinkArbiter::find_arbiter(topology, leaf, plane, nic.draw_below(kNoIndex));
 }
 
@@ -48,8 +55,12 @@ void PathHealth::start_link_test(NicContext& nic, Component link, std::uint32_t 
   }
   const auto sibling_spine = static_cast<std::uint16_t>(
       (link.get_spine() + 1 + nic.draw_below(spine_count - 1)) % spine_count);
+  const std::optional<NicId> target = draw_remote_nic(nic, link.get_plane(), other_leaf);
+  if (!target) {
+    return;
+  }
   tester_.start_test({.subject = link.key,
-                      .target = draw_remote_nic(nic, link.get_plane(), other_leaf),
+                      .target = *target,
                       .route = {link.get_plane(), link.get_spine()},
                       .sibling = {link.get_plane(), sibling_spine},
                       .probe_count = probe_count},
@@ -86,7 +97,9 @@ bool PathHealth::start_due_test(NicContext& nic, Entry& entry, Picoseconds now) 
   } else {
     start_link_test(nic, component, kNoIndex, LossTester::kProbeCount, now);
   }
-  health.begin_test();
+  if (tester_.is_testing(component.key)) {
+    health.begin_test();
+  }
   return true;
 }
 
