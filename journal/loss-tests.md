@@ -60,6 +60,7 @@ Short steps with entropy labels beside four dead links take 3% longer (64.9 agai
   loop's gain is what it is on eight planes. Only several senders move the load. Scaling by whether the fabric trims passed every test, and had the same regression with trimming (1,555 us).
   Full gain once the integral has fallen was worst: 20 of 20 misses.
 - **Three guesses at the stall after an outage:** that a reply through another port marks a slow route (no change), that such a route should carry no data (every seed stalled, for 10 ms), and that its first reply should be ignored (its copies ended the silence). One trace showed a reply that took 2.6 ms, and 38 packets sent in the next 6 us.
+- **The test's random far leaf** had no NIC in the plane, in 3 of the fuzzer's first few thousand seeds, and the search for one never ended. No survey has one-plane NICs, and the suite's 300 seeds missed it.
 - **Forgetting the links behind a port that the receiver has found dead** changed nothing. The cost was the probes.
 - **A sample of delay on a port that only transmits** restored it in both directions. That is fixed, but the README's one-way failure still misses in 10 of 20 seeds, at NICs that the fault does not touch.
 - **Keeping the label of the probe that ends a silence,** for one live spine of 32. The step still takes 100 ms: a probe and its reply hash independently, so one in 1,024 returns.

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <type_traits>
 
 #include "base/units.hpp"
 #include "transport/compact_number.hpp"
@@ -150,7 +151,9 @@ struct QueryFields {
   // The connection's wire bytes at its latest post. Its lowest bit is set if a write follows that
   // one. With no other bit, the sender releases its share.
   CompactNumber weight;
+  std::uint16_t padding;  // The bytes of a header are hashed, so none may be indeterminate.
 };
+static_assert(std::has_unique_object_representations_v<QueryFields>);
 
 struct ProbeFields {
   std::int64_t send_time_ps;  // On the prober's clock; echoed in the reply.

@@ -148,7 +148,8 @@ void Sender::send_query(const LossRecovery::Context& context, std::uint32_t stri
       .unacknowledged_count = static_cast<std::uint16_t>(std::max(unacknowledged_count, 0)),
       .stripe_id = static_cast<std::uint16_t>(stripe_id),
       .member_count = count_bits(stripe.planes),
-      .weight = encode_weight(*nic.profile, stripe.connection_index, writes_[stripe.write_index])};
+      .weight = encode_weight(*nic.profile, stripe.connection_index, writes_[stripe.write_index]),
+      .padding = 0};
 }
 
 void Sender::probe_silent_peer(const LossRecovery::Context& context) {

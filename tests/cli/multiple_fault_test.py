@@ -38,7 +38,7 @@ class MultipleFaultTest(CliTestCase):
         self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
 
 
-class KnownIssueMultipleFaultTest(CliTestCase):
+class SlowKnownIssueMultipleFaultTest(CliTestCase):
     @unittest.expectedFailure
     def test_entropy_labels_find_the_only_live_spine(self) -> None:
         self.write_file("job.toml", ONE_LIVE_SPINE)

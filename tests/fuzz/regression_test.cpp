@@ -269,6 +269,11 @@ void expect_no_violation_for_seed(const std::string& seed) {
       << seed;
 }
 
+// The last leaf has no NIC in the plane of the reported link.
+TEST(RegressionTest, LinkTestTowardsALeafWithoutItsPlaneEnds) {
+  expect_no_violation_for_seed("70000509");
+}
+
 TEST(RegressionTest, StepWaitsForTheActivationOfAWriteThatIsDeliveredAfterItsTimeout) {
   expect_no_violation_for_seed("610447");
 }

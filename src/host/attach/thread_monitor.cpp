@@ -134,7 +134,10 @@ ThreadMonitor::ThreadRecord& ThreadMonitor::get_thread_record() {
   if (monitor_id != id_) {
     const pid_t thread_id = read_thread_id();
     const std::lock_guard lock(records_mutex_);
-    records_.erase(thread_id);  // Of an exited thread.
+    if (const auto earlier = records_.find(thread_id); earlier != records_.end()) {
+      earlier->second.acquire_writes();
+      records_.erase(earlier);  // Of an exited thread.
+    }
     record = &records_[thread_id];
     monitor_id = id_;
   }
@@ -193,8 +196,11 @@ ThreadMonitor::Activity ThreadMonitor::scan_threads() {
   const std::lock_guard lock(records_mutex_);
   // The list lacks a thread that has started since, and can skip one while another exits.
   std::erase_if(records_, [&](const auto& entry) {
-    return !thread_ids.contains(entry.first) &&
-           !std::filesystem::exists(fmt::format("{}/{}", kTaskDirectory, entry.first));
+    const bool has_exited =
+        !thread_ids.contains(entry.first) &&
+        !std::filesystem::exists(fmt::format("{}/{}", kTaskDirectory, entry.first));
+    entry.second.acquire_writes();
+    return has_exited;
   });
   Activity activity = Activity::kWaiting;
   for (const pid_t thread_id : thread_ids) {

@@ -82,6 +82,9 @@ class ThreadMonitor {
     // For the record's own thread: `idle_call_count` starts again with each request.
     std::uint64_t seen_request_count = 0;
     std::uint32_t idle_call_count = 0;
+
+    // A thread's last write to its record is that of `phase`. Call before the record is freed.
+    void acquire_writes() const { static_cast<void>(phase.load()); }
   };
 
   struct Request {
