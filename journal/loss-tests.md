@@ -8,6 +8,10 @@ The same clock kept a repaired link out of use for 75 ms, and a flapping port wa
 All figures are from `bench/transport/survey_steps.py` on seeds 1 to 1,200, as the geometric mean of the time over 0.3.0's, with the counts of runs that are over 5% faster and slower.
 About 3% of the runs move by 5% in each direction with any change, since one late loss decides a short step.
 
+The final design, with the transport's other changes since 0.3.0, was then run once on 800 seeds that nothing was tuned on, from 500,001: 0.989 (88, 36), with 1.105 times the packets and no failed write.
+Drops gain most (0.971). Background loss (1.002) and long permutations (1.003) gain nothing. Six of the seven worst runs have a flap, up to 1.27 for a NIC link on two planes that is down for 10 of every 54 us.
+I suspect that probation gives up the link's 80% of useful time there, and have not confirmed it.
+
 ## Options
 
 | Design | Lossy spine: first fast step | Survey | Packets |
