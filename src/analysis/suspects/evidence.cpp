@@ -18,6 +18,19 @@ void erase_unselected_stripes(PacketLog& log) {
   log.receipts.shrink_to_fit();
 }
 
+// Scans only `others`, so that the cost of a step's merge does not grow with the run's log.
+template <typename Entry>
+void append_selected_entries(std::vector<Entry>& entries, const std::vector<Entry>& others,
+                             std::uint64_t threshold) {
+  const auto old_size = std::ssize(entries);
+  append_entries<Entry>(entries, others);
+  entries.erase(std::remove_if(entries.begin() + old_size, entries.end(),
+                               [&](const Entry& entry) {
+                                 return PacketLog::get_hash(entry.key) >= threshold;
+                               }),
+                entries.end());
+}
+
 }  // namespace
 
 std::uint64_t PacketLog::compute_key(const transport::PacketHeader& header, std::uint64_t hash) {
@@ -40,13 +53,13 @@ void PacketLog::limit_size() {
 }
 
 void PacketLog::merge(const PacketLog& other) {
-  append_entries<Departure>(departures, other.departures);
-  append_entries<Receipt>(receipts, other.receipts);
-  max_size = std::min(max_size, other.max_size);
-  if (threshold != other.threshold) {
-    threshold = std::min(threshold, other.threshold);
+  if (other.threshold < threshold) {
+    threshold = other.threshold;
     erase_unselected_stripes(*this);
   }
+  append_selected_entries(departures, other.departures, threshold);
+  append_selected_entries(receipts, other.receipts, threshold);
+  max_size = std::min(max_size, other.max_size);
   limit_size();
 }
 
