@@ -70,3 +70,11 @@ leaves of several lossy NICs, and spines with all but two links dead. After the 
 The model has 4,700 lines, not the planned 3,500. The main job's saved evidence takes 7 s, where the passes took 0.8 to 1.6. It was 37 s before each switch's reports were limited to 256 in an epoch.
 With 328 dead links on 1,024 hosts the search did not end in minutes, and takes 15 s with 64 reports for each link. It then confirmed 338 of 362 faults and one healthy link.
 A healthy run of 375,000 packets went from 0.09 to 0.19 s and from 21 to 62 MB, with an earlier join. The cost for each packet of a large run was not timed.
+
+Small jobs with faults dominate the sanitizers' test time. In CPU seconds (medians of three, loaded machine), 1,000 all-to-all steps with two lossy links went from 2.29 in the last release to 4.24,
+and 8 ring steps with a silent dead plane and `--control` from 1.69 to 3.50. The suspects' code had 31% of the first's samples (at 300 steps) and 58% of the second's.
+A cost for each step was the wrong guess: most is the search at the end of the run, in `compute_exposure` and `find_intervals`.
+
+- **Kept:** a merge filters only the step's log. It had scanned and reallocated the run's, once the thresholds differed. The first job went from 5.75, 5.94, 6.86 to 5.38, 5.74, 6.39 under more load.
+- **Reverted:** an exponential search in `StripeCounter`, with a partial sum for each entry instead of each 16. The second job took 3.17 and the first gained nothing,
+  but a run with wide losses needed a data limit of 136 MiB instead of 120. With few such sums the second job took 3.46.
