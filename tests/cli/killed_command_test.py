@@ -12,6 +12,7 @@ from compatibility_test import FIXTURE_DIRECTORY
 from user_files_test import LIST_SCENARIO, RUN, SWEEP, WRITE_LIST, UserFilesTestCase
 
 CHANGING_CALLS = "openat,write,ftruncate,renameat,linkat,unlinkat,mkdirat"
+OUTPUT_PATH = re.compile(r'[<"]((?:[^<>"]*/)?out(?:/[^<>"]*)?)[>"]')
 RELEASE_DIRECTORY = FIXTURE_DIRECTORY / "release-0.3.0"
 
 
@@ -24,9 +25,16 @@ class SlowKilledCommandTest(UserFilesTestCase):
         self.write_file("job.toml", LIST_SCENARIO.format("list.csv") + "[job]\nsteps = 2\n")
         self.write_file("list.csv", WRITE_LIST)
 
-    def list_changing_calls(self, arguments: Sequence[str]) -> list[tuple[str, int]]:
-        """Returns the name of each, and its number among the calls of that name."""
-        tracer = ["strace", "-y", "-s0", "-otrace", f"-etrace={CHANGING_CALLS}"]
+    def restore_output_directory(self) -> None:
+        shutil.rmtree(self.directory / "out")
+        shutil.copytree(self.directory / "initial", self.directory / "out")
+
+    def list_changing_calls(
+        self, arguments: Sequence[str], path_options: Sequence[str] = ()
+    ) -> list[tuple[str, int, str]]:
+        """Returns each one's name, its number among the traced calls of that name, and its text."""
+        self.restore_output_directory()
+        tracer = ["strace", "-y", "-s0", "-otrace", f"-etrace={CHANGING_CALLS}", *path_options]
         run_program([*tracer, PROGRAM, *arguments], self.directory)
         counts: Counter[str] = Counter()
         calls = []
@@ -34,7 +42,7 @@ class SlowKilledCommandTest(UserFilesTestCase):
             counts[name] += 1
             is_change = " = -1" not in text and (name != "openat" or "O_CREAT" in text)
             if is_change and re.search(r'[/"]out\b', text):
-                calls.append((name, counts[name]))
+                calls.append((name, counts[name], text))
         return calls
 
     def check_kills(
@@ -44,13 +52,20 @@ class SlowKilledCommandTest(UserFilesTestCase):
         kept_contents = {(self.directory / "out" / name).read_bytes() for name in kept_names}
         (self.directory / "out").mkdir(exist_ok=True)
         shutil.copytree(self.directory / "out", self.directory / "initial")
-        calls = self.list_changing_calls(arguments)
-        self.assertGreater(len(calls), 20)
-        for name, number in calls:
+        all_calls = self.list_changing_calls(arguments)
+        self.assertGreater(len(all_calls), 20)
+        # Only calls on these paths are numbered: the count of others, such as in /sys, varies.
+        # A write cannot be selected by its path, since a temporary file can have a random name.
+        paths = {path for *_, text in all_calls for path in OUTPUT_PATH.findall(text)}
+        path_options = [f"--trace-path={path}" for path in paths]
+        calls = [call for call in all_calls if call[0] == "write"]
+        calls += [c for c in self.list_changing_calls(arguments, path_options) if c[0] != "write"]
+        self.assertEqual(len(calls), len(all_calls))
+        for name, number, _ in calls:
             with self.subTest(name=name, number=number):
-                shutil.rmtree(self.directory / "out")
-                shutil.copytree(self.directory / "initial", self.directory / "out")
+                self.restore_output_directory()
                 tracer = ["strace", "-o/dev/null", f"-einject={name}:signal=KILL:when={number}"]
+                tracer += path_options if name != "write" else []
 
                 result = run_program([*tracer, PROGRAM, *arguments], self.directory)
 
