@@ -53,6 +53,10 @@ The cost: rows that omit an ignored last cell, further columns between spaces an
 Strict equality also refused rows with a trailing comma. They are accepted only after a used column: after an ignored one, `1,10,65,536,0,` would hide its shift.
 `spray check` prints the first rows, which shows any remaining shift or wrong unit.
 
+**One split number does show.** `1,9,131,072,0` under five columns has the header's field count, and was read as 131 bytes. No program prints `072` unless it pads
+the column, so such a group after one to three digits is refused. Refusing every one would break `100,009` (padded NIC ids) and an `id` column of `001`. Ids are
+therefore exempt, and so is a column in which any row has a padded number that cannot be a group. `65,536` beside an omitted cell still equals a valid row.
+
 ## Measurements
 
 - 111 machine-made variants of a 4-column and a 6-column list: the two rules accept the same 81 as the detectors, and misread none.

@@ -7,6 +7,7 @@
 #include <array>
 #include <optional>
 
+#include "base/error.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/list_numbers.hpp"
 #include "scenario/list_row.hpp"
@@ -79,6 +80,7 @@ struct ListHeader {
   std::size_t field_count = 0;
   std::size_t named_field_count = 0;  // Without the unnamed columns at the end.
   std::array<std::size_t, kColumnNames.size()> column_indices{};
+  Fields names{};
 
   [[nodiscard]] bool is_used(std::size_t index) const {
     return std::ranges::count(column_indices, index) != 0;
@@ -131,6 +133,7 @@ std::optional<ListHeader> parse_header(std::string_view line, std::string& error
   while (names[header.named_field_count - 1].empty()) {
     --header.named_field_count;
   }
+  header.names = std::move(names);
   return header;
 }
 
@@ -275,6 +278,68 @@ void check_field_count(const Fields& fields, std::string_view record, const List
   }
 }
 
+// A split number beside an omitted cell keeps the field count, but a group such as the "072" of
+// "131,072" shows it, unless another row proves that the column is padded with zeros.
+class SplitNumberChecker {
+ public:
+  explicit SplitNumberChecker(const ListHeader& header)
+      : header_(&header), columns_(header.separator == ',' ? header.named_field_count : 0) {}
+
+  void add_row(const Fields& fields, const ListRowReader& reader) {
+    for (std::size_t index = 1; index < columns_.size(); ++index) {
+      const std::string& field = fields[index];
+      if (!field.starts_with('0') || count_leading_digits(field) < 3) {
+        continue;
+      }
+      const std::string& head = fields[index - 1];
+      Column& column = columns_[index];
+      if (count_leading_digits(field) > 3 || head.empty() || head.starts_with('0') ||
+          count_leading_digits(head) != head.size() || head.size() > get_max_head_size(index)) {
+        column.is_padded = true;
+      } else if (!column.error) {
+        column.error = reader.format_error(
+            {header_->names[index - 1], fmt::format("{},{}", head, field)},
+            "the comma may be a thousands separator; remove it or quote the number, or remove the "
+            "next field's leading zeros");
+      }
+    }
+  }
+
+  // Call after the last row.
+  void check_columns() const {
+    for (const Column& column : columns_) {
+      if (column.error && !column.is_padded) {
+        throw InputError(*column.error);
+      }
+    }
+  }
+
+ private:
+  struct Column {
+    bool is_padded = false;
+    std::optional<std::string> error;
+  };
+
+  static std::size_t count_leading_digits(std::string_view field) {
+    return std::min(field.find_first_not_of("0123456789"), field.size());
+  }
+
+  // The digits that a number can have before a group in column `index`. Ids are often padded, and
+  // then a row's two NIC ids have the same width.
+  [[nodiscard]] std::size_t get_max_head_size(std::size_t index) const {
+    const auto is_nic = [&](std::size_t column) {
+      return column == header_->column_indices[0] || column == header_->column_indices[1];
+    };
+    if (is_nic(index)) {
+      return is_nic(index - 1) ? 2 : 0;
+    }
+    return header_->is_used(index - 1) && !header_->names[index].ends_with("id") ? 3 : 0;
+  }
+
+  const ListHeader* header_;
+  std::vector<Column> columns_;
+};
+
 ListedWrite parse_row(Fields& fields, const ListHeader& header, const ListRowReader& reader,
                       NumberNormalizer& normalizer) {
   const auto get_field = [&](std::size_t column) {
@@ -296,6 +361,7 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
   const ListHeader header = pop_header(text, reader);
   RecordSplitter splitter(header.separator);
   NumberNormalizer normalizer(header.separator, reader);
+  SplitNumberChecker split_checker(header);
   std::vector<ListedWrite> writes;
   const std::size_t header_line_number = reader.get_line_number();
   bool is_record_complete = true;
@@ -318,12 +384,14 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
     Fields& fields = splitter.get_fields();
     if (is_record_complete && !std::ranges::all_of(fields, &std::string::empty)) {
       check_field_count(fields, record, header, reader);
+      split_checker.add_row(fields, reader);
       reader.append_write(parse_row(fields, header, reader, normalizer), writes);
     }
   }
   if (!is_record_complete) {
     reader.throw_error("a quoted field has no closing quote");
   }
+  split_checker.check_columns();
   normalizer.check_consistency();
   if (writes.empty()) {
     reader.set_line_number(header_line_number);

@@ -117,6 +117,31 @@ TEST(WriteListTest, ReadsRowsWithTheFieldCountOfTheHeaderAsWritten) {
   }
 }
 
+TEST(WriteListTest, RefusesASplitNumberWhoseGroupHasALeadingZero) {
+  expect_refusals(
+      R"re(list.txt:[23]: bytes = "(131,072|1,048|1,024 KiB)": .* thousands separator)re",
+      {"src,dst,bytes,start_ns,note\n1,9,131,072,0",
+       "src,dst,bytes,start_ns,note\n1,9,4096,0,first\n001,009,131,072,0",
+       "src,dst,bytes,start_ns,job,note\n1,9,1,048,576,0", "src,dst,bytes,start_ns\n1,9,131,072",
+       "src,dst,start_ns,bytes,note\n1,9,0,1,024 KiB"});
+  expect_refusals(R"re(list.txt:2: (start_ns|src) = "1,0.*": .* thousands separator)re",
+                  {"src,dst,bytes,start_ns,note\n1,9,4096,1,000.5",
+                   "src,dst,bytes,start_ns,note\n1,024,9,4096,0"});
+}
+
+TEST(WriteListTest, ReadsColumnsThatArePaddedWithZeros) {
+  const Scenario expected = load_list("src,dst,bytes,start_ns\n100,9,512,72\n101,3,4096,5", {});
+  for (const std::string_view contents :
+       {"src,dst,bytes,start_ns\n100,009,512,72\n101,003,4096,5",
+        "src,dst,bytes,start_ns\n0100,0009,512,0072\n0101,0003,4096,0005",
+        "src,dst,bytes,start_ns\n100,9,512,072\n101,3,4096,005",
+        "row,dst,src,bytes,start_ns,flow_id\n1,009,100,512,72,001\n2,003,101,4096,5,002",
+        "src,dst,start_ns,bytes,job\n100,9,72,512,007\n101,3,5,4096,007",
+        "src;dst;start_ns;bytes;job\n100;9;072;512;007\n101;3;005;4096;"}) {
+    EXPECT_EQ(load_list(contents, {}), expected) << contents;
+  }
+}
+
 TEST(ListIndexTest, AListBetweenSpacesHasOnlyTheFourColumns) {
   expect_refusals(
       "list.txt:1: header .* but a list between spaces has only .* separate the fields with commas",
