@@ -27,7 +27,7 @@ After 0.3.0 these redesigns changed or deleted 253 test cases. Read against thei
 | `test_rows_that_the_record_counts_are_missing` also removed the workers' copies | Damaged rows beside those copies | The original fault is a second test |
 | 2 of `SlowFailoverTest` checked only the pace | With `--control`, the oversubscribed all-to-all beside a dead link breaks P3: it recovers in 3,965 us. Its digest is that of 0.3.0, whose judge missed it | Judge both with `--control` |
 | 2 of `SharedLeafIncastTest` got one fair-share time of 496 us for all blocks | 0.3.0 judged the worst blocks against 465 and 456 us | Use those times |
-| `FullDiskOverwriteTest` lost its errors on the tables | A sweep's `--overwrite` now deletes the earlier runs before it finds that it cannot write a table | None: the command asked for that deletion, and the old table stays |
+| `FullDiskOverwriteTest` lost its errors on the tables | A sweep's `--overwrite` now deletes the earlier runs before it finds that it cannot write a table | It writes the tables first, and refuses with no change |
 
 `RunDirectory::restart_with_faults` had no test of its own. Removing any of its four calls and assignments that save the faults, drop the checkpoints, drop the rows or save the progress now fails `RunDirectoryTest`.
 
@@ -44,7 +44,6 @@ What did not need a repair:
 
 - The explicit limits of the other incast tests under faults equal those in the evidence that 0.3.0 prints for its worst step, apart from the flapping NIC's stall, which now includes the outages. No test became vacuous through `not_tested`.
 - The outside judges are unchanged by default, and `spray` must now agree with them within 0.02 instead of 0.05.
-- Bytes appended to a killed run's CSV file are lost at a resume. 0.3.0 truncated them too.
 - A list row with the header's field count is read as written, so `1,9,131,072,0` under five columns is 131 bytes, where 0.3.0 refused it. That is the documented price of the two rules.
 
 ## The transport, the provider, UDP and the suspects

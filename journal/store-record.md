@@ -79,3 +79,12 @@ files each need their order of operations whatever identifies a file.
   kill during the output cost the whole simulation. The checkpoint has checksums of its own, and now decides alone.
 - A record that gained the new scenario.toml's checksum also matched an earlier release's identical file, so `replaced-1/` had results without their scenario.
 - The first reader of old sweeps searched for `run-N` up to 1,000 beyond the last one, and would have taken a user's `run-20` for the sweep's. It stops at the first gap.
+
+## Two losses that remained
+
+- **Appended bytes.** No rule tells them from a killed run's last rows, but the recomputed rows do. A resume now holds what it cuts off in a hidden file, and compares it at the end.
+  Moving it to `replaced-N/` at once would have left a directory after almost every kill. A run without workers is renamed whole, so only a checkpointed one pays for a copy.
+- **A sweep's `--overwrite`** writes its tables once before it deletes a run. An `ENOSPC` is excused only if `statvfs` confirms it and the runs free enough; a quota refuses the command, since its room is unknown.
+
+No simple rule finds the 14 truncations of 0.1.0 and 0.2.0 without writes.csv: the summary has no total of a watched NIC or of failed writes' bytes. The message said "its results are unchanged" before its
+warning, which read as a confirmation. It now says that the files may lack rows.

@@ -16,6 +16,7 @@
 #include "report/result_table.hpp"
 #include "report/summary_json.hpp"
 #include "report/suspect_output.hpp"
+#include "store/cut_rows.hpp"
 #include "store/names.hpp"
 #include "store/row_file.hpp"
 #include "store/saved_scenario.hpp"
@@ -229,6 +230,9 @@ void OutputWriter::write_summary_files(RunStatus status, const RunCost& cost,
   for (const RowFile* file : state.row_files) {
     file->finish_file(file == &state.throughput_file ? open_rows : "");
     committed_rows[file->get_name()] = file->get_committed_fingerprint();
+  }
+  if (status == RunStatus::kFinished) {
+    store::resolve_cut_rows(*state.directory);
   }
   const std::vector<suspects::Suspect> suspects =
       suspects::find_suspects(*state.scenario, state.topology, state.results.totals.evidence);

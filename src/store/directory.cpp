@@ -114,9 +114,9 @@ void Directory::discard_files(std::span<const std::string> names) {
   }
 }
 
-void Directory::keep_file(const std::string& name) {
+void Directory::keep_file(const std::string& name, const std::string& kept_name) {
   const AnchoredPath path = path_ / name;
-  const AnchoredPath new_path = make_replaced_path(name);
+  const AnchoredPath new_path = make_replaced_path(kept_name);
   // A directory has no hard links, and neither do some file systems.
   if (linkat(path.get_anchor_descriptor(), path.get_relative_path(),
              new_path.get_anchor_descriptor(), new_path.get_relative_path(), 0) != 0) {

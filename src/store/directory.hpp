@@ -62,7 +62,8 @@ class Directory {
   void discard_files(std::span<const std::string> names);
   // Gives the entry `name` a second name in replaced-N/. It keeps the first where that is possible,
   // since it may be the command's scenario, which a resume must find. The caller then frees it.
-  void keep_file(const std::string& name);
+  void keep_file(const std::string& name) { keep_file(name, name); }
+  void keep_file(const std::string& name, const std::string& kept_name);
 
  private:
   [[nodiscard]] bool is_deletable(const std::string& name) const;

@@ -11,6 +11,7 @@
 
 #include "base/error.hpp"
 #include "store/cluster_files.hpp"
+#include "store/cut_rows.hpp"
 #include "store/legacy_reader.hpp"
 #include "store/names.hpp"
 #include "store/saved_scenario.hpp"
@@ -180,11 +181,11 @@ void RunStore::check_row_access() const {
 }
 
 std::string RunStore::describe_finished_run() const {
-  return fmt::format("The run in {} has finished already; its results are unchanged.\n{}",
-                     get_path().to_string(),
-                     are_rows_verified_ ? ""
-                                        : "Its release stored no checksums, so its CSV files are "
-                                          "not verified; --overwrite recomputes them.\n");
+  return fmt::format("The run in {} has finished already{}\n", get_path().to_string(),
+                     are_rows_verified_
+                         ? "; its results are unchanged."
+                         : ", but its CSV files are not verified and may lack rows: its release "
+                           "stored no checksums. --overwrite recomputes them.");
 }
 
 // A new run first frees the space of the earlier one. A resumed one first saves its record, because
@@ -217,6 +218,9 @@ void RunStore::discard_results(bool keeps_progress) {
     return is_result_name(name) && std::ranges::count(names, name) == 0;
   });
   for (const std::string& name : names) {
+    if (is_resumed_ && is_row_name(name)) {
+      save_cut_rows(*directory_, name, /*continues_file=*/keeps_progress);
+    }
     if (keeps_progress && is_row_name(name) && matches_record(get_path(), name, get_record())) {
       unshare_rows(name);
     } else {

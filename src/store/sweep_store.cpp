@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "store/cluster_files.hpp"
+#include "store/cut_rows.hpp"
 #include "store/legacy_reader.hpp"
 #include "store/names.hpp"
 #include "store/run_store.hpp"
@@ -184,6 +185,7 @@ void SweepStore::remove_run(const ReplacedRun& run) {
     directory.get_record().files = stored.list_deletable_files();
   }
   directory.discard_files(run.file_names);
+  resolve_cut_rows(directory);
   remove_cluster_files(directory, stored.record.has_value());
   remove_tree(path / kControlDirectoryName);
   for (const std::string& name : list_directory(path)) {
@@ -214,6 +216,7 @@ void SweepStore::start_sweep(std::span<const OutputFile> tables) {
   bool has_changed_directory = false;
   try {
     if (record.is_overwriting) {
+      check_table_access(tables);
       save_overwrite_record();
     }
     for (const ReplacedRun& run : std::exchange(replaced_runs_, {})) {
@@ -235,6 +238,27 @@ void SweepStore::start_sweep(std::span<const OutputFile> tables) {
       throw RunError(error.what());
     }
     throw InputError(error.what());
+  }
+}
+
+// Writes each table under its temporary name. Only a full disk on which the replaced runs free
+// enough space may fail that.
+void SweepStore::check_table_access(std::span<const OutputFile> tables) const {
+  std::uint64_t size = 0;
+  for (const OutputFile& table : tables) {
+    size += table.contents.size();
+    try {
+      write_partial_file(get_path() / table.name, table.contents);
+      remove_entry(get_partial_path(get_path() / table.name));
+    } catch (const std::system_error& error) {
+      if (error.code().value() != ENOSPC || measure_free_size(get_path()) >= size) {
+        throw;
+      }
+    }
+  }
+  if (measure_available_size() < size) {
+    throw std::system_error(ENOSPC, std::generic_category(),
+                            fmt::format("cannot write the tables in {}", get_path().to_string()));
   }
 }
 

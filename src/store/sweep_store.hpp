@@ -69,6 +69,7 @@ class SweepStore {
   // Plans the removal of the entry run-`index`, if it is in the way or is the earlier sweep's.
   void plan_removal(std::size_t index, bool may_delete);
   void remove_run(const ReplacedRun& run);
+  void check_table_access(std::span<const OutputFile> tables) const;
   void save_overwrite_record() const;
 
   SweepOptions options_;

@@ -234,7 +234,8 @@ class ReleasedLastRowTest(FixtureTestCase):
         arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
         status = min(1, self.read_summary("out")["writes"]["failed"])
         message = self.run_spray(*arguments, expected_status=status)
-        self.assertIn("CSV files are not verified", message)
+        self.assertIn("CSV files are not verified and may lack rows", message)
+        self.assertNotIn("unchanged", message)
         lines = self.read_file("out/throughput.csv").splitlines(keepends=True)
         for removed_count in (*removed_counts, len(lines) - 1):
             self.write_file("out/throughput.csv", "".join(lines[:-removed_count]))

@@ -108,8 +108,9 @@ class FullDiskOverwriteTest(CliTestCase):
 
     def test_a_refusal_changes_no_file(self) -> None:
         expected_files = self.read_output_files()
-        self.assertEqual(self.overwrite_with_error(".spray-sweep", "EIO"), 2)
-        self.assert_output_files(expected_files)
+        for name in ("sweep.csv", "sweep.html", ".spray-sweep"):
+            self.assertEqual(self.overwrite_with_error(name, "EIO"), 2)
+            self.assert_output_files(expected_files)
 
     def test_the_earlier_runs_make_room_for_the_tables(self) -> None:
         self.assertEqual(self.overwrite_with_error(".spray-sweep", "ENOSPC:when=1"), 0)
@@ -117,9 +118,8 @@ class FullDiskOverwriteTest(CliTestCase):
         self.assertEqual([row["seed"] for row in self.read_rows("out/sweep.csv")], ["7", "8"])
         self.assertFalse((self.directory / "out/run-2").exists())
 
-    def test_a_disk_that_stays_full_keeps_the_table_and_is_no_refusal(self) -> None:
-        expected_table = self.read_file("out/sweep.csv")
-
-        self.assertEqual(self.overwrite_with_error("sweep.html", "ENOSPC"), 3)
-
-        self.assertEqual(self.read_file("out/sweep.csv"), expected_table)
+    def test_a_full_disk_that_the_earlier_runs_cannot_relieve_changes_no_file(self) -> None:
+        expected_files = self.read_output_files()
+        for error in ("ENOSPC", "EDQUOT"):
+            self.assertEqual(self.overwrite_with_error("sweep.html", error), 2)
+            self.assert_output_files(expected_files)

@@ -1,5 +1,6 @@
 """A command deletes only the files that a run wrote, and a refused command changes none."""
 
+import itertools
 import os
 import shutil
 import socket
@@ -61,6 +62,26 @@ class RunUserFilesTest(UserFilesTestCase):
         process.kill_process()
 
         self.assert_kept([], *RUN, "--overwrite")
+
+    @unittest.skipUnless(shutil.which("strace"), "strace is not installed")
+    def test_resume_keeps_what_it_cuts_off_unless_it_recomputes_it(self) -> None:
+        root = self.directory.resolve() / "out"
+        killer = ["strace", "-o/dev/null", f"-P{root}/suspects.csv.spray-partial"]
+        killer.append("--inject=write:signal=KILL")
+        for options, note in itertools.product(((), ("--workers=1",)), ("", "a user's note\n")):
+            command = (*RUN, "--set=job.steps=3", *options)
+            run_program([*killer, PROGRAM, *command], self.directory)
+            self.assertFalse((root / "summary.json").exists())
+            expected_rows = self.read_file("out/writes.csv")
+            self.write_output_file("writes.csv", expected_rows + note)
+
+            self.run_spray(*command, "--resume")
+
+            self.assertEqual(self.read_file("out/writes.csv"), expected_rows)
+            kept_texts = [path.read_text() for path in root.glob("replaced-*/*")]
+            self.assertEqual([text.endswith(note) for text in kept_texts], [True] if note else [])
+            self.assertEqual(list(root.glob(".spray-cut*")), [])
+            shutil.rmtree(root)
 
     def test_a_copy_without_its_record_is_verified_and_never_deleted(self) -> None:
         self.run_spray(*RUN)

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "store/directory.hpp"
+
+// The bytes of a killed run's CSV file that the record does not cover. They are the run's last
+// rows, or a user has appended them, and only the recomputed rows can tell. Until then they stay in
+// a hidden file. A failed system call throws std::system_error.
+namespace spray::store {
+
+// Does nothing unless the file `name` is longer than its matching version in the record. Copies the
+// excess if the run `continues_file`, and otherwise moves the whole file.
+void save_cut_rows(const Directory& directory, const std::string& name, bool continues_file);
+
+// Deletes the saved bytes that the CSV file has at the same offset, and moves any others to
+// replaced-N/.
+void resolve_cut_rows(Directory& directory);
+
+}  // namespace spray::store
