@@ -29,6 +29,11 @@ add_test(NAME checker.completion
                  --program $<TARGET_FILE:spray> --seeds 100)
 set_tests_properties(checker.completion PROPERTIES PROCESSORS 2)
 
+add_test(NAME checker.writes
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_writes.py
+                 --program $<TARGET_FILE:spray> --seeds 24)
+set_tests_properties(checker.writes PROPERTIES PROCESSORS 2)
+
 add_test(NAME checker.failover_judge
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_failover_judge.py
                  --program $<TARGET_FILE:spray>)

@@ -17,6 +17,7 @@ import doctored_records
 import late_packet_check
 import machine_checks
 import provider_checks
+import takeover_checks
 from provider_loads import FabricLoad, MpiLoad
 from test_bed import TestBed, Violation
 
@@ -30,6 +31,8 @@ CHECKS: dict[str, Callable[[TestBed], Counter[str]]] = {
     "serve_process_faults": client_checks.check_serve_process_faults,
     "batch_process_faults": batch_checks.check_batch_process_faults,
     "batch_relay_faults": partial(batch_checks.check_batch_process_faults, has_relays=True),
+    "takeover_run": takeover_checks.check_takeover_faults,
+    "takeover_sweep": partial(takeover_checks.check_takeover_faults, is_sweep=True),
     "machine_records": machine_checks.check_machine_records,
     "libfabric_machine_records": machine_checks.check_libfabric_machine_records,
     "libfabric_udp": partial(provider_checks.check_udp_faults, FabricLoad),
@@ -38,7 +41,7 @@ CHECKS: dict[str, Callable[[TestBed], Counter[str]]] = {
     "mpi_udp": partial(provider_checks.check_udp_faults, MpiLoad),
     "mpi_serve": partial(provider_checks.check_serve_faults, MpiLoad),
 }
-FILTERING_CHECK_PREFIXES = ("udp_network_faults", "udp_late_packets", "libfabric_", "mpi_")
+FILTERING_CHECK_PREFIXES = ("udp_network", "udp_late", "takeover_", "libfabric_", "mpi_")
 SKIP_STATUS = 77
 NAMESPACE_VARIABLE = "CHECKER_HAS_OWN_NAMESPACE"
 NAMESPACE_LAUNCHER = (
