@@ -17,8 +17,8 @@ constexpr std::size_t kMaxListedFaultCount = 10;
 
 using report::format_count;
 
-std::string format_total(double count_per_step, std::uint32_t step_count) {
-  const double total = std::round(count_per_step * step_count);
+std::string format_total(double count) {
+  const double total = std::round(count);
   return total < 0x1p64 ? format_count(static_cast<std::uint64_t>(total))
                         : fmt::format("{}", total);
 }
@@ -37,13 +37,12 @@ void print_fabric(const Topology& topology) {
 }
 
 void print_load(const engine::Model& model) {
-  const workload::TrafficLoad load = model.environment.plan.compute_total_load();
-  const std::uint32_t step_count = model.scenario.job.step_count;
-  print_row("steps", format_count(step_count));
+  const workload::TrafficLoad load = model.environment.plan.compute_run_load();
+  print_row("steps", format_count(model.scenario.job.step_count));
   print_row("connections", "at most " + format_count(load.connection_count));
-  print_row("writes", format_total(static_cast<double>(load.write_count), step_count));
-  print_row("payload", report::format_byte_count(step_count * load.payload_bytes));
-  print_row("data packets", format_total(load.packet_count, step_count));
+  print_row("writes", format_total(static_cast<double>(load.write_count)));
+  print_row("payload", report::format_byte_count(load.payload_bytes));
+  print_row("data packets", format_total(load.packet_count));
 }
 
 // Shows how each list was read, so that a shifted column or a wrong unit is noticed.

@@ -44,7 +44,7 @@ hosts = 16
 
 [job]
 #steps = 1
-#step_period = "300ms"
+#step_period = "300ms"            # Or compute_time, which counts from the previous step's end.
 
 [[traffic]]                       # Any number of these; all are posted in every step.
 name = "dispatch"                 # Optional.

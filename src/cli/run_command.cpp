@@ -20,7 +20,7 @@ using cluster::OpenMode;
 // Returns the progress callback that draws on `bar`.
 auto make_progress_handler(const engine::Model& model, ProgressBar& bar) {
   const std::uint32_t step_count = model.scenario.job.step_count;
-  const double packet_count = step_count * model.environment.plan.compute_total_load().packet_count;
+  const double packet_count = model.environment.plan.compute_run_load().packet_count;
   return [&bar, step_count, packet_count](const engine::Progress& progress) {
     if (bar.is_due()) {
       const std::chrono::duration<double, std::milli> time = progress.time;

@@ -55,8 +55,10 @@ class RecordChecker {
       for (NicId nic = 0; nic < scenario_->fabric.get_nic_count(); ++nic) {
         for (std::uint32_t index = 0; index < plan.get_outgoing_count(nic); ++index) {
           const workload::PlannedWrite write = plan.get_outgoing_write(step, nic, index);
-          ++counts[{step, nic, write.destination, write.size}];
-          ++planned_count;
+          if (plan.is_posted(step, write.traffic_block)) {
+            ++counts[{step, nic, write.destination, write.size}];
+            ++planned_count;
+          }
         }
       }
     }

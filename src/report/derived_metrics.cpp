@@ -82,7 +82,10 @@ double compute_rank_payload(const TrafficBlock& block, const RunResults& results
     return total_size / static_cast<double>(count_list_senders(block));
   }
   if (block.is_collective()) {
-    return static_cast<double>(block.min_size) * static_cast<double>(results.steps.size()) *
+    const auto step_count = std::ranges::count_if(results.steps, [&](const StepResult& step) {
+      return step.block_slowest_times[block_index] != metrics::kUnset;
+    });
+    return static_cast<double>(block.min_size) * static_cast<double>(step_count) *
            classify_block(block).bus_factor;
   }
   return results.sender_payload_sizes.at(block_index);

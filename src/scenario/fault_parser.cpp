@@ -3,14 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
+#include <numeric>
 #include <unordered_set>
 
 #include "base/hash.hpp"
-#include "base/portable_math.hpp"
 #include "scenario/fault_keys.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/target_set.hpp"
+#include "scenario/writer.hpp"
 
 namespace spray {
 namespace {
@@ -25,27 +25,9 @@ constexpr double kMaxRatePerHour = 1e12;
 template <typename... Keys>
 constexpr auto make_fault_keys(Keys... keys) {
   return make_names("target", "kind", "plane", "leaf", "spine", "nic", "host", "at", "direction",
-                    "silent", "period", "down_time", "probability", "rate", "extra_delay", keys...);
+                    "silent", "period", "down_time", "probability", "rate", "extra_delay", "name",
+                    "index", "lanes", keys...);
 }
-
-class DrawStream {
- public:
-  DrawStream(std::uint64_t seed, DrawDomain domain, std::uint64_t table_index)
-      : key_(hash_values(seed, domain, table_index)) {}
-
-  std::uint64_t draw_below(std::uint64_t bound) {
-    return static_cast<std::uint64_t>(static_cast<__uint128_t>(draw_bits()) * bound >> 64);
-  }
-
-  // An exponential variate with mean 1.
-  double draw_exponential() { return -compute_log(1.0 - convert_to_unit_interval(draw_bits())); }
-
- private:
-  std::uint64_t draw_bits() { return hash_values(key_, draw_count_++); }
-
-  std::uint64_t key_;
-  std::uint64_t draw_count_ = 0;
-};
 
 void parse_kind_parameters(const TableReader& table, const FabricConfig& fabric, Fault& fault) {
   const auto find_parameter = [&](std::string_view key,
@@ -77,9 +59,9 @@ void parse_kind_parameters(const TableReader& table, const FabricConfig& fabric,
 }
 
 // Reads the keys that both kinds of table have, apart from the coordinates.
-Fault parse_common_keys(const TableReader& table, const FabricConfig& fabric) {
+Fault parse_common_keys(const TableReader& table, const FabricConfig& fabric, FaultTarget target) {
   Fault fault;
-  fault.target = table.require_value("target").read_enum<FaultTarget>();
+  fault.target = target;
   fault.kind = table.require_value("kind").read_enum<FaultKind>();
   const bool is_host_kind = fault.kind == FaultKind::kCrash || fault.kind == FaultKind::kPause;
   if (is_host_kind != (fault.target == FaultTarget::kHost)) {
@@ -96,89 +78,135 @@ Fault parse_common_keys(const TableReader& table, const FabricConfig& fabric) {
   return fault;
 }
 
+std::string parse_class_name(const TableReader& table, const Fault& fault,
+                             const TargetSet& targets) {
+  const std::optional<ValueReader> name = table.find_value("name");
+  return name ? name->read_name()
+              : fmt::format("{} on {}", describe_fault_kind(fault),
+                            targets.is_transceiver() ? "transceiver" : get_enum_name(fault.target));
+}
+
+// The indices in `targets` that a [[fault]] table selects: all in order, or `count` drawn ones.
+std::vector<std::uint64_t> select_targets(const TableReader& table, const TargetSet& targets,
+                                          DrawStream stream) {
+  const std::optional<ValueReader> value = table.find_value("count");
+  std::vector<std::uint64_t> indices;
+  if (value ? value->is_word("all") : targets.has_range()) {
+    if (targets.get_size() > kMaxFaultCount) {
+      table.throw_error("count", fmt::format("{} targets exceed the limit of {} faults",
+                                             targets.get_size(), kMaxFaultCount));
+    }
+    indices.resize(targets.get_size());
+    std::iota(indices.begin(), indices.end(), 0);
+    return indices;
+  }
+  const std::uint32_t count = value ? value->read_integer(0, kMaxFaultCount) : 1;
+  if (count > targets.get_size()) {
+    table.throw_error("count", fmt::format("only {} such targets exist", targets.get_size()));
+  }
+  std::unordered_set<std::uint64_t> drawn_indices;
+  while (indices.size() < count) {
+    const std::uint64_t index = stream.draw_below(targets.get_size());
+    if (drawn_indices.insert(index).second) {
+      indices.push_back(index);
+    }
+  }
+  return indices;
+}
+
 }  // namespace
 
-void FaultParser::check_capacity(const TableReader& table, std::string_view key) const {
-  if (scenario_->faults.size() + faults_.size() >= kMaxFaultCount) {
+void FaultParser::add_incident(const Incident& incident, const TableReader& table,
+                               std::string_view key) {
+  incident.append_faults(faults_);
+  if (scenario_->faults.size() + faults_.size() > kMaxFaultCount) {
     table.throw_error(key, fmt::format("exceeds the limit of {} faults", kMaxFaultCount));
   }
 }
 
 void FaultParser::add_fault(const ValueReader& value) {
-  const TableReader table(value, make_fault_keys("count", "duration"));
-  Fault fault = parse_common_keys(table, scenario_->fabric);
+  const TableReader table(value, make_fault_keys("count", "duration", "stagger", "batch_size"));
+  const TargetSet targets(table, *topology_);
+  Fault prototype = parse_common_keys(table, scenario_->fabric, targets.get_target());
   if (const auto duration = table.find_value("duration");
       duration && !duration->is_word("forever")) {
-    fault.end = fault.start + duration->read_duration(kMinDuration, kMaxRunTime);
+    prototype.end = prototype.start + duration->read_duration(kMinDuration, kMaxRunTime);
   }
   // Peers cannot tell the two apart, and only a crash gives the host's own writes a status.
-  if (fault.kind == FaultKind::kPause && fault.end == kNever) {
-    fault.kind = FaultKind::kCrash;
+  if (prototype.kind == FaultKind::kPause && prototype.end == kNever) {
+    prototype.kind = FaultKind::kCrash;
   }
-  const TargetSet targets(table, fault.target, *topology_);
-  std::uint32_t count = 1;
-  table.read_integer("count", count, 0, kMaxFaultCount);
-  if (count > targets.get_size()) {
-    table.throw_error("count", fmt::format("only {} such targets exist", targets.get_size()));
-  }
+  FaultClass& fault_class = classes_.emplace_back();
+  fault_class.table = fmt::format("fault.{}", fault_table_index_);
+  fault_class.name = parse_class_name(table, prototype, targets);
+  const std::vector<std::uint64_t> indices = select_targets(
+      table, targets,
+      DrawStream(hash_values(scenario_->seed, DrawDomain::kFault, fault_table_index_++)));
 
-  DrawStream stream(scenario_->seed, DrawDomain::kFault, fault_table_index_++);
-  std::unordered_set<std::uint64_t> drawn_indices;
-  while (drawn_indices.size() < count) {
-    const std::uint64_t index = stream.draw_below(targets.get_size());
-    if (drawn_indices.insert(index).second) {
-      check_capacity(table, "count");
-      targets.assign_target(index, fault);
-      faults_.push_back(fault);
+  if (table.find_value("batch_size") && !table.find_value("stagger")) {
+    table.throw_error("batch_size", R"(requires "stagger")");
+  }
+  std::uint32_t batch_size = 1;
+  table.read_integer("batch_size", batch_size, 1, kMaxFaultCount);
+  Picoseconds stagger{0};
+  table.read_duration("stagger", stagger, 0ns, kMaxRunTime);
+  for (std::size_t position = 0; position < indices.size(); ++position) {
+    if (position != 0 && position % batch_size == 0) {
+      prototype.start += stagger;
+      prototype.end = prototype.end == kNever ? kNever : prototype.end + stagger;
     }
+    if (prototype.start > kMaxRunTime) {
+      table.throw_error("stagger", fmt::format("the last of {} targets would start after {} days",
+                                               indices.size(), kMaxRunTime / 24h));
+    }
+    Incident& incident = fault_class.incidents.emplace_back(Incident{prototype});
+    incident.lane_count = targets.assign_target(indices[position], incident.fault);
+    add_incident(incident, table, "count");
   }
 }
 
 void FaultParser::add_process(const ValueReader& value) {
   const TableReader table(value, make_fault_keys("per_hour", "repair_time", "until"));
-  const Fault prototype = parse_common_keys(table, scenario_->fabric);
-  const TargetSet targets(table, prototype.target, *topology_);
+  const auto targets = std::make_shared<const TargetSet>(table, *topology_);
+  const Fault prototype = parse_common_keys(table, scenario_->fabric, targets->get_target());
   const double rate_per_hour = table.require_value("per_hour").read_number(0.0, kMaxRatePerHour);
   const auto [low, high] = table.require_value("repair_time").read_bounds();
-  const Picoseconds min_repair_time = low.read_duration(kMinDuration, kMaxRunTime);
-  const Picoseconds max_repair_time = high.read_duration(min_repair_time, kMaxRunTime);
-  Picoseconds end_time = scenario_->job.step_count * scenario_->job.step_period;
+  DurationRange repair_time{.min = low.read_duration(kMinDuration, kMaxRunTime)};
+  repair_time.max = high.read_duration(repair_time.min, kMaxRunTime);
+  const JobConfig& job = scenario_->job;
+  Picoseconds end_time =
+      streamed_duration_.value_or(job.start_time + job.step_count * job.get_min_step_interval());
   table.read_duration("until", end_time, 0ns, kMaxRunTime);
-  if (end_time <= prototype.start) {
-    table.throw_error("until", R"(must be later than "at"; the default is steps * step_period)");
+  if (end_time <= prototype.start && (!streamed_duration_ || table.find_value("until"))) {
+    table.throw_error("until", fmt::format(R"(must be later than "at"; the default is {})",
+                                           streamed_duration_ ? "--duration"
+                                           : job.compute_time ? "steps * compute_time"
+                                                              : "steps * step_period"));
   }
-  DrawStream stream(scenario_->seed, DrawDomain::kProcess, process_table_index_++);
-  if (rate_per_hour == 0.0) {
+  FaultClass& fault_class = classes_.emplace_back();
+  fault_class.table = fmt::format("fault_process.{}", process_table_index_);
+  fault_class.name = parse_class_name(table, prototype, *targets);
+  const DrawStream stream(
+      hash_values(scenario_->seed, DrawDomain::kProcess, process_table_index_++));
+  end_time = std::min(end_time, streamed_duration_.value_or(kNever));
+  if (rate_per_hour == 0.0 || end_time <= prototype.start) {
     return;
   }
 
-  // The targets' processes merge into one, which starts a repair time early so that the fabric is
-  // in its steady state at "at".
-  const double mean_interval = static_cast<double>(Picoseconds{1h}.count()) /
-                               (rate_per_hour * static_cast<double>(targets.get_size()));
-  Picoseconds time = prototype.start - max_repair_time;
-  const double expected_count = static_cast<double>((end_time - time).count()) / mean_interval;
-  if (expected_count > kMaxFaultCount) {
+  FaultProcess process = fault_class.process.emplace(
+      FaultProcess::Parameters{prototype, targets, rate_per_hour, repair_time, end_time}, stream);
+  const double expected_count = process.get_expected_count() + streamed_incident_count_;
+  if (const std::uint32_t limit = streamed_duration_ ? kMaxStreamedFaultCount : kMaxFaultCount;
+      expected_count > limit) {
     table.throw_error("per_hour", fmt::format("gives about {:.0f} faults, above the limit of {}",
-                                              expected_count, kMaxFaultCount));
+                                              expected_count, limit));
   }
-  double interval = 0.0;  // Carries fractions of a picosecond over to the next arrival.
-  while (true) {
-    interval += stream.draw_exponential() * mean_interval;
-    if (!(interval < static_cast<double>((end_time - time).count()))) {
-      return;
-    }
-    time += Picoseconds{static_cast<std::int64_t>(interval)};
-    interval -= std::floor(interval);
-    Fault fault = prototype;
-    targets.assign_target(stream.draw_below(targets.get_size()), fault);
-    fault.start = std::max(time, prototype.start);
-    fault.end = time + min_repair_time +
-                Picoseconds{stream.draw_below((max_repair_time - min_repair_time).count() + 1)};
-    if (fault.end > fault.start) {
-      check_capacity(table, "per_hour");
-      faults_.push_back(fault);
-    }
+  if (streamed_duration_) {
+    streamed_incident_count_ = expected_count;
+    return;
+  }
+  while (const std::optional<Incident> incident = process.draw_incident()) {
+    add_incident(*incident, table, "per_hour");
   }
 }
 

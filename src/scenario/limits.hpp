@@ -31,6 +31,7 @@ inline constexpr std::size_t kMaxBlockNameSize = 100;
 inline constexpr std::size_t kMaxBlockNicCount =
     1 << 26;  // The sum over the blocks of their hosts' NICs.
 inline constexpr std::uint32_t kMaxFaultCount = 100'000;
+inline constexpr std::uint32_t kMaxStreamedFaultCount = 100'000'000;  // In a forecast.
 inline constexpr std::size_t kMaxScenarioFileSize = std::size_t{64} << 20;
 inline constexpr std::size_t kMaxListFileSize = std::size_t{2} << 30;
 inline constexpr std::size_t kMaxListRowSize = std::size_t{256} << 10;

@@ -81,11 +81,26 @@ FabricConfig parse_fabric(const ValueReader& value, std::uint32_t mtu) {
 }
 
 JobConfig parse_job(const ValueReader& value) {
-  const TableReader table(value, make_names("steps", "step_period", "payload"));
+  const TableReader table(
+      value, make_names("steps", "step_period", "payload", "compute_time", "start_time",
+                        "first_step", "restart_time", "checkpoint_period"));
   JobConfig config;
   table.read_integer("steps", config.step_count, 1, kMaxRepeatCount);
   table.read_duration("step_period", config.step_period, 0ns, kMaxRunTime / config.step_count);
+  if (const auto compute_time = table.find_value("compute_time")) {
+    if (table.find_value("step_period")) {
+      compute_time->throw_error("excludes step_period; remove one of them");
+    }
+    config.compute_time = compute_time->read_duration(0ns, kMaxRunTime / config.step_count);
+    config.step_period = 0ns;
+  }
   table.read_enum("payload", config.payload);
+  table.read_duration("start_time", config.start_time, 0ns, kMaxRunTime);
+  if (const auto first_step = table.find_value("first_step")) {
+    config.first_step = first_step->read_wide_integer(0, INT64_MAX);
+  }
+  table.read_duration("restart_time", config.restart_time, 0ns, kMaxRunTime);
+  table.read_duration("checkpoint_period", config.checkpoint_period, 0ns, kMaxRunTime);
   return config;
 }
 
@@ -120,7 +135,8 @@ std::vector<ValueReader> read_blocks(const TableReader& root, std::string_view k
   return blocks;
 }
 
-Scenario parse_root(const DocumentNode& document, const std::filesystem::path& directory) {
+StreamedScenario parse_root(const DocumentNode& document, const std::filesystem::path& directory,
+                            std::optional<Picoseconds> streamed_duration) {
   // The version comes first, since a newer format may have keys that this one refuses.
   for (const DocumentNode& child : document.children) {
     if (child.key == "version" && parse_decimal(child.text) != kScenarioFormatVersion) {
@@ -149,15 +165,18 @@ Scenario parse_root(const DocumentNode& document, const std::filesystem::path& d
   const Topology topology(scenario.fabric);
   scenario.traffic = parse_traffic(read_blocks(root, "traffic", kMaxTrafficBlockCount), topology,
                                    scenario.job.step_count, directory);
-  FaultParser fault_parser(scenario, topology);
+  FaultParser fault_parser(scenario, topology, streamed_duration);
   for (const ValueReader& block : read_blocks(root, "fault", kMaxFaultCount)) {
     fault_parser.add_fault(block);
   }
   for (const ValueReader& block : read_blocks(root, "fault_process", kMaxFaultCount)) {
     fault_parser.add_process(block);
   }
+  if (streamed_duration) {
+    return {std::move(scenario), fault_parser.get_classes()};
+  }
   scenario.faults = fault_parser.get_faults();
-  return scenario;
+  return {std::move(scenario), {}};
 }
 
 }  // namespace
@@ -179,7 +198,15 @@ DocumentNode parse_scenario_document(std::string_view text,
 
 Scenario parse_scenario(std::string_view text, const std::vector<std::string>& overrides,
                         const std::filesystem::path& path) {
-  return parse_root(parse_scenario_document(text, overrides, path), path.parent_path());
+  return parse_root(parse_scenario_document(text, overrides, path), path.parent_path(),
+                    std::nullopt)
+      .scenario;
+}
+
+StreamedScenario parse_streamed_scenario(std::string_view text,
+                                         const std::vector<std::string>& overrides,
+                                         const std::filesystem::path& path, Picoseconds duration) {
+  return parse_root(parse_scenario_document(text, overrides, path), path.parent_path(), duration);
 }
 
 std::vector<Fault> parse_fault(const std::vector<std::string>& assignments,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "scenario/document.hpp"
+#include "scenario/fault_source.hpp"
 #include "scenario/scenario.hpp"
 
 // Every function here throws InputError, whose message names the file, line and value.
@@ -19,6 +20,17 @@ Scenario load_scenario(const std::filesystem::path& path,
 // As load_scenario, for TOML `text`. `path` names it in messages and locates its list files.
 Scenario parse_scenario(std::string_view text, const std::vector<std::string>& overrides = {},
                         const std::filesystem::path& path = "scenario.toml");
+
+// A scenario whose faults are drawn on demand.
+struct StreamedScenario {
+  Scenario scenario;  // Without faults.
+  std::vector<FaultClass> fault_classes;
+};
+
+// As parse_scenario, for a job that lasts `duration`. No process starts a fault after that.
+StreamedScenario parse_streamed_scenario(std::string_view text,
+                                         const std::vector<std::string>& overrides,
+                                         const std::filesystem::path& path, Picoseconds duration);
 
 // The first half of parse_scenario: the keys and their values, not yet validated.
 DocumentNode parse_scenario_document(std::string_view text,

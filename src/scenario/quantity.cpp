@@ -48,15 +48,18 @@ constexpr auto kRateUnits = std::to_array<Unit>({{"Tbps", kTera},
                                                  {"Mb/s", kMega},
                                                  {"T", kTera},
                                                  {"G", kGiga}});
-constexpr auto kDurationUnits = std::to_array<Unit>({{"h", 3600 * kTera},
-                                                     {"min", 60 * kTera},
-                                                     {"s", kTera},
-                                                     {"ms", kGiga},
-                                                     {"us", kMega},
-                                                     {"ns", kKilo},
-                                                     {"ps", 1},
-                                                     {"\u00b5s", kMega},
-                                                     {"\u03bcs", kMega}});
+constexpr auto kDurationUnits = std::to_array<Unit>(
+    {{"h", 3600 * kTera},
+     {"min", 60 * kTera},
+     {"s", kTera},
+     {"ms", kGiga},
+     {"us", kMega},
+     {"ns", kKilo},
+     {"ps", 1},
+     {"\u00b5s", kMega},
+     {"\u03bcs", kMega},
+     // Last, so that it is never written: the text of a scenario identifies a stored run.
+     {"d", 86400 * kTera}});
 
 // Mixed case must match exactly, so that "Mb" (bits) is never read as "MB", nor "GBps" as "Gbps".
 bool matches_unit(std::string_view text, const Unit& unit) {
@@ -179,7 +182,7 @@ std::uint64_t parse_rate(std::string_view text) {
 Picoseconds parse_duration(std::string_view text) {
   const std::uint64_t count = parse_quantity(
       text, kDurationUnits,
-      R"(a time such as "1.5us", in whole picoseconds (units: ps, ns, us, ms, s, min, h))");
+      R"(a time such as "1.5us", in whole picoseconds (units: ps, ns, us, ms, s, min, h, d))");
   if (count > INT64_MAX) {
     throw InputError("expected a time below 106 days");
   }

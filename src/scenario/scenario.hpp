@@ -23,6 +23,22 @@ struct JobConfig {
   std::uint32_t step_count = 1;
   Picoseconds step_period = std::chrono::milliseconds{300};
   PayloadMode payload = PayloadMode::kSynthetic;
+  // From a step's last completion to the next step's start. If it is set, step_period is 0.
+  std::optional<Picoseconds> compute_time;
+  // These place a run inside a longer job: when its first step starts, and that step's index there.
+  Picoseconds start_time{0};
+  std::uint64_t first_step = 0;
+  // Only a forecast reads these two. 0: a failed step costs no restart, or no work.
+  Picoseconds restart_time{0};
+  Picoseconds checkpoint_period{0};
+
+  [[nodiscard]] Picoseconds get_min_step_interval() const {
+    return compute_time.value_or(step_period);
+  }
+  // When the step after one from `start` to `end` starts, unless the fabric has yet to settle.
+  [[nodiscard]] Picoseconds get_next_start(Picoseconds start, Picoseconds end) const {
+    return compute_time ? std::max(start, end) + *compute_time : start + step_period;
+  }
 
   bool operator==(const JobConfig&) const = default;
 };
@@ -88,6 +104,7 @@ struct TrafficBlock {
   DurationRange compute;
   std::uint32_t window = 0;  // The block's open writes on one NIC; 0: no limit.
   transport::Priority priority = transport::Priority::kNormal;
+  std::uint32_t step_interval = 1;  // The block is posted in the job's steps that this divides.
   std::uint32_t sender_count = 512;
   NicId receiver = 0;
   std::uint32_t trigger_count = 0;         // Trigger indices in listed_writes are below this.
@@ -118,7 +135,7 @@ struct TrafficBlock {
   void visit_state(Archive& archive) {
     archive(name, pattern, min_size, max_size, hosts, group_size, placement, stride, is_reversed,
             wraps, skew, write_count, overlaps, round_count, start, jitter, predecessors, compute,
-            window, priority, sender_count, receiver, trigger_count, listed_writes);
+            window, priority, step_interval, sender_count, receiver, trigger_count, listed_writes);
   }
 };
 

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
 #include <charconv>
 
 #include "base/error.hpp"
+#include "scenario/limits.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
 
@@ -69,6 +71,21 @@ std::string_view ValueReader::read_text() const {
     throw_error("expected a single value");
   }
   return trim_whitespace(node_->text);
+}
+
+std::string ValueReader::read_name() const {
+  const std::string_view name = read_text();
+  const auto is_control = [](unsigned char character) { return std::iscntrl(character) != 0; };
+  if (name.empty() || name.size() > kMaxBlockNameSize || std::ranges::any_of(name, is_control)) {
+    throw_error(fmt::format("expected 1 to {} bytes with no control character", kMaxBlockNameSize));
+  }
+  try {
+    // The TOML parser validates the encoding, which a value from --set has bypassed.
+    parse_document(fmt::format("# {}", name), "name", {});
+  } catch (const InputError&) {
+    throw_error("expected UTF-8 text");
+  }
+  return std::string(name);
 }
 
 bool ValueReader::read_boolean() const { return read_choice(make_names("false", "true")) == 1; }

@@ -26,6 +26,8 @@ class ValueReader {
   [[nodiscard]] const DocumentNode& get_node() const { return *node_; }
   [[nodiscard]] bool is_word(std::string_view lowercase_word) const;
   [[nodiscard]] std::string_view read_text() const;
+  // Text that the outputs can show: UTF-8, short, and with no control character.
+  [[nodiscard]] std::string read_name() const;
   [[nodiscard]] bool read_boolean() const;
   [[nodiscard]] std::uint64_t read_wide_integer(std::uint64_t min, std::uint64_t max) const;
   [[nodiscard]] std::uint32_t read_integer(std::uint32_t min, std::uint32_t max) const;

@@ -5,11 +5,25 @@
 #include <bit>
 
 #include "scenario/fault_keys.hpp"
+#include "scenario/quantity.hpp"
 
 namespace spray {
+namespace {
 
-TargetSet::TargetSet(const TableReader& table, FaultTarget target, const Topology& topology)
-    : topology_(&topology) {
+constexpr std::string_view kTransceiverName = "transceiver";
+constexpr std::uint32_t kDefaultLaneCount = 8;
+
+}  // namespace
+
+TargetSet::TargetSet(const TableReader& table, const Topology& topology)
+    : spine_count_(topology.get_config().spine_count) {
+  parse_target(table);
+  const auto refuse_key = [&](std::string_view key) {
+    if (const std::optional<ValueReader> value = table.find_value(key)) {
+      value->throw_error(fmt::format("does not apply to target {}",
+                                     is_transceiver() ? kTransceiverName : get_enum_name(target_)));
+    }
+  };
   const FabricConfig& fabric = topology.get_config();
   Fault counts;
   counts.nic = fabric.get_nic_count();
@@ -18,36 +32,75 @@ TargetSet::TargetSet(const TableReader& table, FaultTarget target, const Topolog
   counts.spine = fabric.spine_count;
   counts.host = fabric.host_count;
   for (const FaultCoordinate& coordinate : kFaultCoordinates) {
-    const std::optional<ValueReader> value = table.find_value(coordinate.key);
-    const std::uint32_t count = counts.*coordinate.member;
-    if (coordinate.applies_to(target)) {
-      axes_.push_back(value ? Axis{coordinate.member, value->read_integer(0, count - 1), 1}
-                            : Axis{coordinate.member, 0, count});
-    } else if (value) {
-      value->throw_error(fmt::format("does not apply to target {}", get_enum_name(target)));
+    if (coordinate.applies_to(target_) &&
+        !(is_transceiver() && coordinate.member == &Fault::spine)) {
+      add_axis(table, coordinate.key, coordinate.member, counts.*coordinate.member);
+    } else {
+      refuse_key(coordinate.key);
     }
   }
-  if (target == FaultTarget::kNicLink && fabric.nic_ports == NicPorts::kOnePlane) {
-    restrict_to_cabled_ports(table);
+  if (is_transceiver()) {
+    table.read_integer("lanes", lane_count_, 1, kMaxSpineCount);
+    add_axis(table, "index", &Fault::spine, (spine_count_ + lane_count_ - 1) / lane_count_);
+  } else {
+    refuse_key("lanes");
+    refuse_key("index");
+  }
+  if (target_ == FaultTarget::kNicLink && fabric.nic_ports == NicPorts::kOnePlane) {
+    restrict_to_cabled_ports(table, topology);
   }
 }
 
-void TargetSet::restrict_to_cabled_ports(const TableReader& table) {
+void TargetSet::parse_target(const TableReader& table) {
+  std::vector names(kEnumNames<FaultTarget>.begin(), kEnumNames<FaultTarget>.end());
+  names.push_back(kTransceiverName);
+  if (const std::size_t choice = table.require_value("target").read_choice(names);
+      names[choice] == kTransceiverName) {
+    lane_count_ = kDefaultLaneCount;
+  } else {
+    target_ = static_cast<FaultTarget>(choice);
+  }
+}
+
+void TargetSet::add_axis(const TableReader& table, std::string_view key,
+                         std::uint32_t Fault::*member, std::uint32_t count) {
+  const std::optional<ValueReader> value = table.find_value(key);
+  if (!value) {
+    axes_.push_back({member, 0, count});
+    return;
+  }
+  const std::string_view text = value->get_node().text;
+  if (text.find('-', 1) == std::string_view::npos || parse_decimal(text)) {
+    axes_.push_back({member, value->read_integer(0, count - 1), 1});
+    return;
+  }
+  const std::optional<IntegerRange> range = parse_integer_range(text);
+  if (!range || range->last >= count) {
+    value->throw_error(fmt::format(R"(expected one inclusive range within "0-{}")", count - 1));
+  }
+  axes_.push_back({member, static_cast<std::uint32_t>(range->first),
+                   static_cast<std::uint32_t>(range->last - range->first + 1)});
+  has_range_ = true;
+}
+
+void TargetSet::restrict_to_cabled_ports(const TableReader& table, const Topology& topology) {
   const Axis& nics = axes_.front();
   const Axis& planes = axes_.back();
   for (NicId nic = nics.first; nic < nics.first + nics.count; ++nic) {
-    if (planes.count > 1 || topology_->get_location(nic).plane_mask == 1U << planes.first) {
-      one_plane_nics_.push_back(nic);
+    const auto plane =
+        static_cast<std::uint32_t>(std::countr_zero(topology.get_location(nic).plane_mask));
+    if (plane >= planes.first && plane < planes.first + planes.count) {
+      cabled_ports_.push_back({nic, plane});
     }
   }
-  if (one_plane_nics_.empty()) {
+  if (cabled_ports_.empty()) {
     table.throw_error("plane", "with nic_ports one-plane, no such NIC has a port in this plane");
   }
 }
 
 std::uint64_t TargetSet::get_size() const {
-  if (!one_plane_nics_.empty()) {
-    return one_plane_nics_.size();
+  if (!cabled_ports_.empty()) {
+    return cabled_ports_.size();
   }
   std::uint64_t size = 1;
   for (const Axis& axis : axes_) {
@@ -56,16 +109,21 @@ std::uint64_t TargetSet::get_size() const {
   return size;
 }
 
-void TargetSet::assign_target(std::uint64_t index, Fault& fault) const {
-  if (!one_plane_nics_.empty()) {
-    fault.nic = one_plane_nics_[index];
-    fault.plane = std::countr_zero(topology_->get_location(fault.nic).plane_mask);
-    return;
+std::uint32_t TargetSet::assign_target(std::uint64_t index, Fault& fault) const {
+  if (!cabled_ports_.empty()) {
+    fault.nic = cabled_ports_[index].nic;
+    fault.plane = cabled_ports_[index].plane;
+    return 1;
   }
   for (const Axis& axis : axes_) {
     fault.*axis.member = axis.first + static_cast<std::uint32_t>(index % axis.count);
     index /= axis.count;
   }
+  if (!is_transceiver()) {
+    return 1;
+  }
+  fault.spine *= lane_count_;
+  return std::min(lane_count_, spine_count_ - fault.spine);
 }
 
 }  // namespace spray

@@ -9,16 +9,21 @@
 
 namespace spray {
 
-// The links, switches or hosts that match the coordinates of a fault table, numbered from 0.
+// The components that match the target and the coordinates of a fault table, numbered from 0.
 class TargetSet {
  public:
-  // `topology` must outlive the set.
-  TargetSet(const TableReader& table, FaultTarget target, const Topology& topology);
+  TargetSet(const TableReader& table, const Topology& topology);
 
+  // A transceiver is kFabricLink: it fails as its lanes do.
+  [[nodiscard]] FaultTarget get_target() const { return target_; }
+  [[nodiscard]] bool is_transceiver() const { return lane_count_ != 0; }
+  // Whether the table gives a coordinate as a range of several values.
+  [[nodiscard]] bool has_range() const { return has_range_; }
   [[nodiscard]] std::uint64_t get_size() const;
 
-  // Sets the coordinates of `fault` to those of target `index`.
-  void assign_target(std::uint64_t index, Fault& fault) const;
+  // Sets the coordinates of `fault` to those of target `index`, or of its first lane. Returns the
+  // number of links with consecutive spines that fail together, which is 1 for other targets.
+  std::uint32_t assign_target(std::uint64_t index, Fault& fault) const;
 
  private:
   struct Axis {
@@ -27,11 +32,23 @@ class TargetSet {
     std::uint32_t count;
   };
 
-  void restrict_to_cabled_ports(const TableReader& table);
+  struct Port {
+    NicId nic;
+    std::uint32_t plane;
+  };
 
-  const Topology* topology_;
+  void parse_target(const TableReader& table);
+  // `count` is the number of values that the fabric has.
+  void add_axis(const TableReader& table, std::string_view key, std::uint32_t Fault::*member,
+                std::uint32_t count);
+  void restrict_to_cabled_ports(const TableReader& table, const Topology& topology);
+
+  FaultTarget target_ = FaultTarget::kFabricLink;
+  std::uint32_t spine_count_;
+  std::uint32_t lane_count_ = 0;  // Of a transceiver, whose spine axis counts groups of lanes.
+  bool has_range_ = false;
   std::vector<Axis> axes_;
-  std::vector<NicId> one_plane_nics_;  // Replaces axes_ for the links of one-plane NICs.
+  std::vector<Port> cabled_ports_;  // Replaces axes_ for the links of one-plane NICs.
 };
 
 }  // namespace spray

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
 #include <map>
 
 #include "base/error.hpp"
@@ -20,30 +19,10 @@ namespace {
 using namespace std::chrono_literals;
 using enum TrafficPattern;
 
-constexpr auto kTrafficKeys =
-    make_names("pattern", "size", "hosts", "group_size", "placement", "skew", "writes", "overlap",
-               "rounds", "start", "jitter", "senders", "receiver", "file", "format", "start_unit",
-               "name", "after", "compute", "window", "priority", "stride", "reverse", "wrap");
-
-std::string parse_block_name(const TableReader& table) {
-  const std::optional<ValueReader> value = table.find_value("name");
-  if (!value) {
-    return {};
-  }
-  const std::string_view name = value->read_text();
-  const auto is_control = [](unsigned char character) { return std::iscntrl(character) != 0; };
-  if (name.empty() || name.size() > kMaxBlockNameSize || std::ranges::any_of(name, is_control)) {
-    value->throw_error(
-        fmt::format("expected 1 to {} bytes with no control character", kMaxBlockNameSize));
-  }
-  try {
-    // The TOML parser validates the encoding, which a value from --set has bypassed.
-    parse_document(fmt::format("# {}", name), "name", {});
-  } catch (const InputError&) {
-    value->throw_error("expected UTF-8 text");
-  }
-  return std::string(name);
-}
+constexpr auto kTrafficKeys = make_names(
+    "pattern", "size", "hosts", "group_size", "placement", "skew", "writes", "overlap", "rounds",
+    "start", "jitter", "senders", "receiver", "file", "format", "start_unit", "name", "after",
+    "compute", "window", "priority", "stride", "reverse", "wrap", "every");
 
 HostSet parse_hosts(const TableReader& table, const FabricConfig& fabric) {
   const std::uint32_t last_host = fabric.host_count - 1;
@@ -199,7 +178,9 @@ TrafficBlock parse_traffic_block(const TableReader& table, const Topology& topol
   const FabricConfig& fabric = topology.get_config();
   TrafficBlock block;
   block.pattern = table.require_value("pattern").read_enum<TrafficPattern>();
-  block.name = parse_block_name(table);
+  if (const auto name = table.find_value("name")) {
+    block.name = name->read_name();
+  }
   block.hosts = parse_hosts(table, fabric);
   table.read_integer("group_size", block.group_size, 0, kMaxNicCount);
   table.read_enum("placement", block.placement);
@@ -218,6 +199,7 @@ TrafficBlock parse_traffic_block(const TableReader& table, const Topology& topol
   table.read_duration_range("compute", block.compute, kMaxDelay);
   table.read_integer("window", block.window, 0, kMaxRepeatCount);
   table.read_enum("priority", block.priority);
+  table.read_integer("every", block.step_interval, 1, kMaxRepeatCount);
   table.read_integer("senders", block.sender_count, 1, kMaxNicCount);
   table.read_integer("receiver", block.receiver, 0, fabric.get_nic_count() - 1);
   check_applicable_keys(table, fabric, block);

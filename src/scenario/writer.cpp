@@ -111,8 +111,20 @@ void write_transport(TomlWriter& writer, const transport::TransportConfig& confi
 void write_job(TomlWriter& writer, const JobConfig& job) {
   writer.begin_table("[job]");
   writer.write_literal("steps", job.step_count);
-  writer.write_duration("step_period", job.step_period);
+  writer.write_duration(job.compute_time ? "compute_time" : "step_period",
+                        job.get_min_step_interval());
   writer.write_enum("payload", job.payload);
+  // The defaults are omitted, as in write_optional_keys.
+  if (job.first_step != 0) {
+    writer.write_literal("first_step", job.first_step);
+  }
+  for (const auto& [key, time] : {std::pair{"start_time", job.start_time},
+                                  {"restart_time", job.restart_time},
+                                  {"checkpoint_period", job.checkpoint_period}}) {
+    if (time != Picoseconds{0}) {
+      writer.write_duration(key, time);
+    }
+  }
 }
 
 void write_generated_pattern(TomlWriter& writer, const TrafficBlock& block) {
@@ -167,6 +179,9 @@ void write_optional_keys(TomlWriter& writer, const Scenario& scenario, const Tra
   }
   if (block.priority != transport::Priority::kNormal) {
     writer.write_enum("priority", block.priority);
+  }
+  if (block.step_interval != 1) {
+    writer.write_literal("every", block.step_interval);
   }
 }
 
@@ -233,7 +248,9 @@ void write_output(TomlWriter& writer, const OutputConfig& output) {
   }
 }
 
-std::string describe_kind(const Fault& fault) {
+}  // namespace
+
+std::string describe_fault_kind(const Fault& fault) {
   const std::string_view name = get_enum_name(fault.kind);
   if (has_probability(fault.kind)) {
     return fmt::format("{} {:g}%", name, 100 * fault.probability);
@@ -250,8 +267,6 @@ std::string describe_kind(const Fault& fault) {
       return std::string(name);
   }
 }
-
-}  // namespace
 
 std::string format_scenario(const Scenario& scenario) {
   TomlWriter writer;
@@ -339,7 +354,7 @@ std::string describe_fault(const Fault& fault) {
   if (fault.direction != FaultDirection::kBoth) {
     details.push_back(fmt::format("direction {}", get_enum_name(fault.direction)));
   }
-  return fmt::format("{} on {} ({})", describe_kind(fault), get_enum_name(fault.target),
+  return fmt::format("{} on {} ({})", describe_fault_kind(fault), get_enum_name(fault.target),
                      fmt::join(details, ", "));
 }
 

@@ -40,6 +40,9 @@ std::filesystem::path save_to_new_directory(const std::vector<ScenarioFile>& fil
 // format_scenario wrote that text.
 std::vector<std::string> list_saved_scenario_files(std::string_view text);
 
+// Such as "drop 2%".
+std::string describe_fault_kind(const Fault& fault);
+
 // One line for people, such as "drop 2% on fabric-link (plane 3, leaf 5, spine 9)".
 std::string describe_fault(const Fault& fault);
 

@@ -37,6 +37,78 @@ TEST(FaultParserTest, DrawsDistinctTargetsWithinTheGivenCoordinates) {
   EXPECT_EQ(links.size(), 128);
 }
 
+std::vector<Fault> parse_down_fault(std::vector<std::string> assignments,
+                                    const std::vector<std::string>& overrides = {}) {
+  assignments.emplace_back("kind=down");
+  return parse_fault(assignments, parse_with_overrides(overrides));
+}
+
+TEST(FaultParserTest, TransceiverFailsConsecutiveUplinksTogether) {
+  const auto list_spines = [](const std::string& index) {
+    std::vector<std::uint32_t> spines;
+    for (const Fault& fault : parse_down_fault(
+             {"target=transceiver", "plane=1", "leaf=2", index, "at=1d"}, {"fabric.spines=20"})) {
+      EXPECT_EQ(std::tuple(fault.target, fault.plane, fault.leaf, fault.start),
+                std::tuple(FaultTarget::kFabricLink, 1, 2, 24h));
+      spines.push_back(fault.spine);
+    }
+    return spines;
+  };
+
+  EXPECT_THAT(list_spines("index=1"), testing::ElementsAre(8, 9, 10, 11, 12, 13, 14, 15));
+  EXPECT_THAT(list_spines("index=2"), testing::ElementsAre(16, 17, 18, 19));
+  EXPECT_THROW(list_spines("index=3"), InputError);
+  EXPECT_THROW(list_spines("spine=0"), InputError);
+  EXPECT_THROW(parse_down_fault({"target=spine", "lanes=4"}), InputError);
+}
+
+TEST(FaultParserTest, RangeSelectsEveryTargetUnlessCountIsGiven) {
+  EXPECT_EQ(parse_down_fault({"target=spine", "plane=2-3", "spine=4-6"}).size(), 6);
+  for (const Fault& fault : parse_down_fault({"target=nic", "nic=10-12", "count=2"})) {
+    EXPECT_THAT(fault.nic, testing::AnyOf(10, 11, 12));
+  }
+  EXPECT_THROW(parse_down_fault({"target=spine", "spine=4-32"}), InputError);
+  EXPECT_THROW(parse_down_fault({"target=spine", "spine=6-4"}), InputError);
+}
+
+TEST(FaultParserTest, StaggerStartsOneBatchAtATime) {
+  const std::vector<Fault> faults =
+      parse_down_fault({"target=spine", "plane=0", "count=all", "at=1h", "duration=4min",
+                        "stagger=10min", "batch_size=3"});
+
+  ASSERT_EQ(faults.size(), 32);
+  for (std::uint32_t index = 0; index < faults.size(); ++index) {
+    EXPECT_EQ(faults[index].spine, index);
+    EXPECT_EQ(faults[index].start, 1h + index / 3 * 10min);
+    EXPECT_EQ(faults[index].end, faults[index].start + 4min);
+  }
+  EXPECT_THROW(parse_down_fault({"target=spine", "count=all", "stagger=1d"}), InputError);
+  EXPECT_THROW(parse_down_fault({"target=spine", "batch_size=2"}), InputError);
+}
+
+TEST(FaultParserTest, StreamedProcessHasTheFaultsOfARunAndNoLimit) {
+  const Scenario scenario = parse_process({"fault_process.target=transceiver"});
+  const std::string text = std::string(kBaseScenario) + R"([[fault_process]]
+target = "transceiver"
+kind = "down"
+per_hour = 36000
+repair_time = ["10ms", "30ms"]
+)";
+
+  StreamedScenario streamed = parse_streamed_scenario(text, {}, "job.toml", 3s);
+  std::vector<Fault> faults;
+  while (const auto incident = streamed.fault_classes.at(0).process->draw_incident()) {
+    incident->append_faults(faults);
+  }
+
+  EXPECT_GT(faults.size(), 1000);
+  EXPECT_EQ(faults, scenario.faults);
+  EXPECT_GT(parse_streamed_scenario(text, {}, "job.toml", 1h)
+                .fault_classes.at(0)
+                .process->get_expected_count(),
+            4e6);
+}
+
 TEST(FaultParserTest, DrawsDependOnTheSeed) {
   const std::vector<std::string> fault{"target=nic-link", "kind=down", "count=4"};
   const auto draw = [&](const char* seed) {

@@ -20,7 +20,7 @@ bool is_judged_failure(const Fault& fault, const FabricConfig& fabric) {
 bool covers_traffic(const Fault& fault, const Topology& topology, const workload::TrafficPlan& plan,
                     std::uint32_t step, Picoseconds max_start) {
   const auto covers_write = [&](const workload::PlannedWrite& write) {
-    return write.start < max_start &&
+    return write.start < max_start && plan.is_posted(step, write.traffic_block) &&
            covers_connection(fault, topology, write.source, write.destination);
   };
   const auto covers_nic_traffic = [&](NicId nic) {

@@ -74,7 +74,8 @@ class ObstacleFinder {
 
   // Between the incast's start and `end_time`.
   [[nodiscard]] bool can_be_open(const workload::PlannedWrite& write, Picoseconds end_time) const {
-    return chunk_->start_time + write.start <= end_time &&
+    return context_.plan->is_posted(chunk_->step, write.traffic_block) &&
+           chunk_->start_time + write.start <= end_time &&
            chunk_->start_time + chunk_->totals.blocks.get_value(write.traffic_block).slowest_time >=
                incast_->start_time;
   }

@@ -7,7 +7,8 @@ std::uint64_t OutgoingSizes::get_size(NicId nic) const {
   if (entry == 0) {
     entry = 1;
     for (std::uint32_t index = 0; index < plan_->get_outgoing_count(nic); ++index) {
-      entry += plan_->get_outgoing_write(step_, nic, index).size;
+      const workload::PlannedWrite write = plan_->get_outgoing_write(step_, nic, index);
+      entry += plan_->is_posted(step_, write.traffic_block) ? write.size : 0;
     }
     sizes_[nic].store(entry, std::memory_order_relaxed);
   }

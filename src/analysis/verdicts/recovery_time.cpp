@@ -138,6 +138,9 @@ class RecoveryMeter::Receiver {
     for (std::uint32_t index = 0; index < plan.get_incoming_count(record_->nic); ++index) {
       const workload::PlannedWrite write =
           plan.get_incoming_write(meter_->interval_.step, record_->nic, index);
+      if (!plan.is_posted(meter_->interval_.step, write.traffic_block)) {
+        continue;
+      }
       const std::uint32_t* sender_index = sender_indexes.find(write.source);
       if (sender_index == nullptr) {
         sender_index =
@@ -191,8 +194,9 @@ class RecoveryMeter::Receiver {
       for (const Sender& sender : senders_) {
         limits_->mean_size += sender.capacity * sender.posted_size;
         if (sender.placed_count < sender.posted_count) {
-          limits_->equal_share_size += sender.capacity * sender.posted_count /
-                                       meter_->context_.plan->get_outgoing_count(sender.nic);
+          limits_->equal_share_size +=
+              sender.capacity * sender.posted_count /
+              meter_->context_.plan->count_posted_writes(meter_->interval_.step, sender.nic);
         }
       }
       limits_->mean_size /= static_cast<double>(posted_size_);

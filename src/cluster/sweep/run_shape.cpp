@@ -36,8 +36,8 @@ std::uint64_t estimate_output_size(const engine::Model& model) {
   const double port_count = fabric.nic_ports == NicPorts::kAllPlanes ? fabric.plane_count : 1;
   const Nanoseconds step_time = kAssumedSlowdown * load.packet_count / (nic_count * port_count) *
                                 model.network.full_packet_duration;
-  const double time_width =
-      count_digits(step_count * std::max<Nanoseconds>(step_time, scenario.job.step_period).count());
+  const double time_width = count_digits(
+      step_count * std::max<Nanoseconds>(step_time, scenario.job.get_min_step_interval()).count());
   const double write_row_size = kFixedBytesPerWriteRow + kTimesPerWriteRow * time_width +
                                 kNicsPerWriteRow * count_digits(nic_count) +
                                 count_digits(step_count) +
@@ -66,14 +66,14 @@ std::uint64_t estimate_output_size(const engine::Model& model) {
 RunShape estimate_run_shape(const engine::Model& model) {
   const cluster::RunDemand demand = cluster::estimate_run_demand(model);
   const std::uint32_t step_count = model.scenario.job.step_count;
-  RunShape shape{.process_memory_size = demand.process_memory_size,
-                 .thread_memory_size = demand.thread_memory_size,
-                 .leaf_count = model.topology.get_leaf_count(),
-                 .nic_count = model.scenario.fabric.get_nic_count(),
-                 .step_count = step_count,
-                 .packet_count = std::max(
-                     1.0, step_count * model.environment.plan.compute_total_load().packet_count),
-                 .output_size = estimate_output_size(model)};
+  RunShape shape{
+      .process_memory_size = demand.process_memory_size,
+      .thread_memory_size = demand.thread_memory_size,
+      .leaf_count = model.topology.get_leaf_count(),
+      .nic_count = model.scenario.fabric.get_nic_count(),
+      .step_count = step_count,
+      .packet_count = std::max(1.0, model.environment.plan.compute_run_load().packet_count),
+      .output_size = estimate_output_size(model)};
   for (const cluster::LeafDemand& leaf : demand.leaves) {
     shape.leaf_memory_size += leaf.memory_size;
   }

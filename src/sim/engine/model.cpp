@@ -11,7 +11,8 @@ Model::Model(Scenario resolved_scenario, fabric::TraceOptions trace_options)
       topology(scenario.fabric),
       network(scenario, topology, std::move(trace_options)),
       environment(scenario, topology),
-      loss_rates(estimate_loss_rates(scenario.faults, topology, scenario.job.step_period)) {}
+      loss_rates(
+          estimate_loss_rates(scenario.faults, topology, scenario.job.get_min_step_interval())) {}
 
 void Model::add_fault(const Fault& fault) {
   SPRAY_CHECK(fault.target != FaultTarget::kHost);

@@ -21,6 +21,7 @@ constexpr std::chrono::days kMaxClockTime{105};
 
 StepController::StepController(const Scenario& scenario)
     : scenario_(&scenario), window_duration_(engine::get_window_duration(scenario.fabric)) {
+  state_.step_start = scenario.job.start_time;
   state_.fault_count = scenario.faults.size();
 }
 
@@ -67,10 +68,13 @@ RoundCommand StepController::select_round(Picoseconds time_limit) {
   // next action allows, which does not depend on how the windows before were skipped.
   const Picoseconds settled_time =
       status.last_completion_time + scenario_->fabric.get_unloaded_round_trip();
-  const Picoseconds period =
-      std::min(scenario_->job.step_period, kMaxClockTime + window_duration_ - state_.step_start);
+  // Both arguments are cut so that adding the job's interval stays in the clock's range.
+  const Picoseconds max_time =
+      kMaxClockTime + window_duration_ - scenario_->job.get_min_step_interval();
   const Picoseconds next_start =
-      std::max({settled_time, state_.step_start + period,
+      std::max({settled_time,
+                scenario_->job.get_next_start(std::min(state_.step_start, max_time),
+                                              std::min(status.last_completion_time, max_time)),
                 state_.step + 1 == delayed_step_ ? min_step_start_ : Picoseconds{0}});
   const bool has_blocked_writes = status.blocked_count != 0;
   if (window_start <= (has_blocked_writes ? settled_time : next_start) - window_duration_) {

@@ -7,7 +7,7 @@ BlockProgress::BlockProgress(const workload::TrafficPlan& plan, NicId nic)
       nic_(nic),
       states_(plan.has_block_progress() ? plan.get_segments(nic).size() : 0) {}
 
-void BlockProgress::start_step() {
+void BlockProgress::start_step(std::uint32_t step) {
   for (std::size_t index = 0; index < states_.size(); ++index) {
     const Segment& segment = plan_->get_segments(nic_)[index];
     const TrafficBlock& block = plan_->get_config(segment.traffic_block);
@@ -17,7 +17,8 @@ void BlockProgress::start_step() {
                  block.window == 0 ? segment.outgoing_end : segment.outgoing_begin + block.window};
     for (const std::uint32_t predecessor : block.predecessors) {
       const Segment* awaited = plan_->find_segment(nic_, predecessor);
-      if (awaited != nullptr && awaited->get_write_count() != 0) {
+      if (awaited != nullptr && awaited->get_write_count() != 0 &&
+          plan_->is_posted(step, predecessor)) {
         ++state.unfinished_predecessor_count;
         state.ready_time = kNever;
       }

@@ -17,7 +17,7 @@ class BlockProgress {
   // `plan` must outlive the object.
   BlockProgress(const workload::TrafficPlan& plan, NicId nic);
 
-  void start_step();
+  void start_step(std::uint32_t step);
 
   // When the last predecessor of `traffic_block` ended on this NIC: 0 if the NIC has no write in
   // any of them, and kNever while one is unfinished.

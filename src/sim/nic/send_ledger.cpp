@@ -34,6 +34,8 @@ SendLedger::SendLedger(LeafState& leaf, NicId nic)
   std::ranges::sort(destinations);
   if (std::ranges::adjacent_find(destinations, {}, &std::pair<NicId, std::uint32_t>::first) ==
       destinations.end()) {
+    // Otherwise a message's number is its step.
+    connections_.resize(leaf.environment->plan.has_omitted_blocks() ? destinations.size() : 0);
     return;
   }
   messages_.resize(destinations.size());
@@ -63,9 +65,12 @@ void SendLedger::start_step() {
   for (Connection& connection : connections_) {
     connection.last_index = kNoIndex;
   }
-  block_progress_.start_step();
+  block_progress_.start_step(leaf_->step);
   const workload::TrafficPlan& plan = leaf_->environment->plan;
   for (const BlockProgress::Segment& segment : plan.get_segments(nic_)) {
+    if (!plan.is_posted(leaf_->step, segment.traffic_block)) {
+      continue;
+    }
     const std::uint32_t window = plan.get_config(segment.traffic_block).window;
     const bool is_ready = block_progress_.get_ready_time(segment.traffic_block) != kNever;
     for (std::uint32_t index = segment.outgoing_begin; index < segment.outgoing_end; ++index) {
@@ -366,7 +371,8 @@ std::vector<SendLedger::FirstPost> SendLedger::list_first_posts() const {
   const workload::TrafficPlan& plan = leaf_->environment->plan;
   std::vector<FirstPost> posts;
   for (const BlockProgress::Segment& segment : plan.get_segments(nic_)) {
-    if (!plan.get_config(segment.traffic_block).predecessors.empty()) {
+    if (!plan.get_config(segment.traffic_block).predecessors.empty() &&
+        plan.is_posted(leaf_->step, segment.traffic_block)) {
       FirstPost& post = posts.emplace_back(FirstPost{nic_, segment.traffic_block, kNever});
       for (std::uint32_t index = segment.outgoing_begin; index < segment.outgoing_end; ++index) {
         post.time = std::min(post.time, post_times_[index]);

@@ -25,6 +25,7 @@ void SimulatedMemory::start_step(std::uint32_t step) {
                   halves_[index].has_flag(ReceiverHalf::kAfterFailure));
     half.set_flag(ReceiverHalf::kOverlapsPrevious,
                   write.repetition != 0 && scenario_->traffic[write.traffic_block].overlaps);
+    half.set_flag(ReceiverHalf::kJoined, !plan_->is_posted(step, write.traffic_block));
     halves_[index] = half;
     first_placement_times_[index] = kNever;
   }

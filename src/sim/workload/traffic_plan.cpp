@@ -58,6 +58,7 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
     : scenario_(&scenario), successors_(list_successors(scenario.traffic)) {
   for (const TrafficBlock& block : scenario.traffic) {
     has_block_progress_ = has_block_progress_ || block.window != 0 || !block.predecessors.empty();
+    has_omitted_blocks_ = has_omitted_blocks_ || block.step_interval != 1;
     const std::uint64_t seed = hash_values(scenario.seed, blocks_.size());
     PeerLayout layout(block, topology, hash_values(seed, DrawPurpose::kPeers));
     WriteSizes sizes(block, layout, hash_values(seed, DrawPurpose::kSizes));
@@ -145,7 +146,8 @@ Picoseconds TrafficPlan::draw_compute_time(std::uint32_t step, NicId nic,
                                            std::uint32_t traffic_block) const {
   const std::uint32_t host = nic / scenario_->fabric.nics_per_host;
   return get_config(traffic_block)
-      .compute.draw_duration(hash_values(blocks_[traffic_block].compute_seed, step, host));
+      .compute.draw_duration(
+          hash_values(blocks_[traffic_block].compute_seed, get_job_step(step), host));
 }
 
 Picoseconds TrafficPlan::draw_post_interval(std::uint32_t step, NicId nic,
@@ -153,8 +155,29 @@ Picoseconds TrafficPlan::draw_post_interval(std::uint32_t step, NicId nic,
   const DurationRange& range = scenario_->hardware.post_interval;
   return range.min == range.max
              ? range.min
-             : range.draw_duration(hash_values(scenario_->seed, DrawPurpose::kPostInterval, step,
-                                               nic, outgoing_index));
+             : range.draw_duration(hash_values(scenario_->seed, DrawPurpose::kPostInterval,
+                                               get_job_step(step), nic, outgoing_index));
+}
+
+std::uint32_t TrafficPlan::count_posting_steps(std::uint32_t traffic_block) const {
+  const std::uint32_t interval = get_config(traffic_block).step_interval;
+  const auto count_earlier_posts = [&](std::uint32_t step) {
+    return (get_job_step(step) + interval - 1) / interval;
+  };
+  return static_cast<std::uint32_t>(count_earlier_posts(scenario_->job.step_count) -
+                                    count_earlier_posts(0));
+}
+
+std::uint32_t TrafficPlan::count_posted_writes(std::uint32_t step, NicId nic) const {
+  if (!has_omitted_blocks_) {
+    return get_outgoing_count(nic);
+  }
+  std::uint32_t count = 0;
+  for (const Segment& segment : get_segments(nic)) {
+    count +=
+        is_posted(step, segment.traffic_block) ? segment.outgoing_end - segment.outgoing_begin : 0;
+  }
+  return count;
 }
 
 std::uint32_t TrafficPlan::get_outgoing_count(NicId nic) const {
@@ -213,6 +236,10 @@ PlannedWrite TrafficPlan::get_next_round_write(std::uint32_t step,
 
 void TrafficPlan::list_writes(std::uint32_t step, const Segment& segment, EdgeDirection direction,
                               std::vector<PlannedWrite>& writes) const {
+  if (!is_posted(step, segment.traffic_block)) {
+    writes.clear();
+    return;
+  }
   writes.resize(direction == EdgeDirection::kOutgoing
                     ? segment.outgoing_end - segment.outgoing_begin
                     : segment.incoming_end - segment.incoming_begin);
@@ -234,8 +261,8 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
   Picoseconds start = config.start + edge.start;
   if (config.jitter.count() != 0) {
     const std::uint32_t host = edge.source / scenario_->fabric.nics_per_host;
-    start += Picoseconds{static_cast<std::int64_t>(hash_values(block.jitter_seed, step, host) %
-                                                   (config.jitter.count() + 1))};
+    start += Picoseconds{static_cast<std::int64_t>(
+        hash_values(block.jitter_seed, get_job_step(step), host) % (config.jitter.count() + 1))};
   }
   if (!config.compute.is_zero()) {
     start += draw_compute_time(step, edge.source, block_index);
@@ -246,7 +273,8 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
   return {
       .source = edge.source,
       .destination = edge.destination,
-      .size = is_list ? edge.size : block.sizes.draw_size(step, block.layout, edge, ordinal),
+      .size = is_list ? edge.size
+                      : block.sizes.draw_size(get_job_step(step), block.layout, edge, ordinal),
       .start = start,
       .traffic_block = block_index,
       .round = ordinal / config.write_count,
@@ -356,6 +384,17 @@ TrafficLoad TrafficPlan::compute_total_load() const {
     load += compute_load(segment, EdgeDirection::kOutgoing);
   }
   return load;
+}
+
+TrafficLoad TrafficPlan::compute_run_load() const {
+  TrafficLoad total;
+  for (const Segment& segment : segments_) {
+    const TrafficLoad load = compute_load(segment, EdgeDirection::kOutgoing);
+    const std::uint32_t step_count = count_posting_steps(segment.traffic_block);
+    total += {load.write_count * step_count, load.connection_count, load.payload_bytes * step_count,
+              load.packet_count * step_count};
+  }
+  return total;
 }
 
 bool TrafficPlan::has_traffic_between_leaves(const Topology& topology) const {

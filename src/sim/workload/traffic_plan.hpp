@@ -74,6 +74,18 @@ class TrafficPlan {
   // or a NIC has more than kMaxWritesPerNic writes in one direction.
   TrafficPlan(const Scenario& scenario, const Topology& topology);
 
+  // A step omits the blocks whose `every` does not divide its index in the job. Their writes keep
+  // their indexes, and the counts and loads below include them.
+  [[nodiscard]] bool is_posted(std::uint32_t step, std::uint32_t traffic_block) const {
+    const std::uint32_t interval = get_config(traffic_block).step_interval;
+    return interval == 1 || get_job_step(step) % interval == 0;
+  }
+  [[nodiscard]] bool has_omitted_blocks() const { return has_omitted_blocks_; }
+  // The steps of the run that post the block.
+  [[nodiscard]] std::uint32_t count_posting_steps(std::uint32_t traffic_block) const;
+  // The writes that `nic` posts in `step`.
+  [[nodiscard]] std::uint32_t count_posted_writes(std::uint32_t step, NicId nic) const;
+
   // Of one step.
   [[nodiscard]] std::uint64_t get_write_count() const { return write_count_; }
   [[nodiscard]] double get_packet_count() const { return packet_count_; }
@@ -97,7 +109,8 @@ class TrafficPlan {
   [[nodiscard]] PlannedWrite get_next_round_write(std::uint32_t step,
                                                   const PlannedWrite& received) const;
 
-  // Sets `writes` to those of `segment` in one direction, in index order.
+  // Sets `writes` to those of `segment` in one direction, in index order; none if `step` omits
+  // the block.
   void list_writes(std::uint32_t step, const Segment& segment, EdgeDirection direction,
                    std::vector<PlannedWrite>& writes) const;
 
@@ -153,6 +166,8 @@ class TrafficPlan {
   [[nodiscard]] TrafficLoad compute_outgoing_load(std::span<const NicId> nics) const;
   [[nodiscard]] TrafficLoad compute_incoming_load(std::span<const NicId> nics) const;
   [[nodiscard]] TrafficLoad compute_total_load() const;
+  // Of all steps, without the blocks that they omit. The connections are counted once.
+  [[nodiscard]] TrafficLoad compute_run_load() const;
 
  private:
   struct Block {
@@ -165,6 +180,10 @@ class TrafficPlan {
     bool is_aligned = true;
   };
 
+  // The index from which `step` draws its traffic.
+  [[nodiscard]] std::uint64_t get_job_step(std::uint32_t step) const {
+    return scenario_->job.first_step + step;
+  }
   [[nodiscard]] std::uint32_t get_writes_per_edge(std::uint32_t traffic_block,
                                                   std::uint32_t member) const;
   [[nodiscard]] PlannedWrite describe_write(std::uint32_t step, const Segment& segment,
@@ -182,6 +201,7 @@ class TrafficPlan {
   std::uint64_t awaited_write_count_ = 0;
   double packet_count_ = 0.0;
   bool has_block_progress_ = false;
+  bool has_omitted_blocks_ = false;
   std::vector<Block> blocks_;
   std::vector<std::vector<std::uint32_t>> successors_;  // By traffic block.
   std::vector<std::uint32_t> segment_offsets_;          // By NIC, into `segments_`.

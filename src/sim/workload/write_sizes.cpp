@@ -58,7 +58,7 @@ WriteSizes::WriteSizes(const TrafficBlock& block, const PeerLayout& layout, std:
   }
 }
 
-std::uint64_t WriteSizes::draw_size(std::uint32_t step, const PeerLayout& layout,
+std::uint64_t WriteSizes::draw_size(std::uint64_t step, const PeerLayout& layout,
                                     const PeerEdge& edge, std::uint32_t ordinal) const {
   if (is_collective_) {
     // A NIC forwards the chunk that it received in the previous round.

@@ -16,7 +16,7 @@ class WriteSizes {
 
   // The size of write `ordinal` of `edge`. A collective sends one chunk of its buffer in each
   // round.
-  [[nodiscard]] std::uint64_t draw_size(std::uint32_t step, const PeerLayout& layout,
+  [[nodiscard]] std::uint64_t draw_size(std::uint64_t step, const PeerLayout& layout,
                                         const PeerEdge& edge, std::uint32_t ordinal) const;
 
   // These require a block that is not a collective.
