@@ -26,7 +26,7 @@ template <typename... Keys>
 constexpr auto make_fault_keys(Keys... keys) {
   return make_names("target", "kind", "plane", "leaf", "spine", "nic", "host", "at", "direction",
                     "silent", "period", "down_time", "probability", "rate", "extra_delay", "name",
-                    "index", "lanes", keys...);
+                    "index", "lanes", "notice", keys...);
 }
 
 void parse_kind_parameters(const TableReader& table, const FabricConfig& fabric, Fault& fault) {
@@ -55,6 +55,14 @@ void parse_kind_parameters(const TableReader& table, const FabricConfig& fabric,
   if (fault.kind == FaultKind::kDuplicate ||
       find_parameter("extra_delay", fault.kind == FaultKind::kDelay)) {
     table.read_duration("extra_delay", fault.extra_delay, 0ns, kMaxDelay);
+  }
+  if (fault.kind == FaultKind::kDrain || find_parameter("notice", false)) {
+    if (fault.target == FaultTarget::kNic) {
+      table.throw_error("kind", "does not apply to target nic, which has no other route");
+    }
+    fault.kind = FaultKind::kDown;
+    fault.notice = 1s;
+    table.read_duration("notice", fault.notice, kMinDuration, kMaxRunTime);
   }
 }
 

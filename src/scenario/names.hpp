@@ -44,7 +44,7 @@ inline constexpr auto kEnumNames<FaultTarget> = make_names("fabric-link", "nic-l
 template <>
 inline constexpr auto kEnumNames<FaultKind> = make_names("down", "flap", "drop", "corrupt",
                                                          "duplicate", "degrade", "delay", "crash",
-                                                         "pause");
+                                                         "pause", "drain");
 template <>
 inline constexpr auto kEnumNames<FaultDirection> = make_names("both", "up", "down");
 

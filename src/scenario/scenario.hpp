@@ -149,7 +149,8 @@ enum class FaultKind : std::uint8_t {
   kDegrade,
   kDelay,
   kCrash,
-  kPause
+  kPause,
+  kDrain,  // Only in scenario text: the Fault is a kDown with a `notice`.
 };
 enum class FaultDirection : std::uint8_t { kBoth, kUp, kDown };
 
@@ -171,6 +172,12 @@ struct Fault {
   double probability = 0.0;
   std::uint64_t bits_per_second = 0;
   Picoseconds extra_delay{0};
+  Picoseconds notice{0};  // Of a planned outage: the NICs are told this long before `start`.
+
+  // The kind as scenario files and reports spell it.
+  [[nodiscard]] FaultKind get_named_kind() const {
+    return notice.count() != 0 ? FaultKind::kDrain : kind;
+  }
 
   bool operator==(const Fault&) const = default;
 };

@@ -209,7 +209,7 @@ void write_traffic(TomlWriter& writer, const Scenario& scenario, std::size_t blo
 void write_fault(TomlWriter& writer, const Fault& fault) {
   writer.begin_table("[[fault]]");
   writer.write_enum("target", fault.target);
-  writer.write_enum("kind", fault.kind);
+  writer.write_enum("kind", fault.get_named_kind());
   for (const FaultCoordinate& coordinate : kFaultCoordinates) {
     if (coordinate.applies_to(fault.target)) {
       writer.write_literal(coordinate.key, fault.*coordinate.member);
@@ -225,6 +225,9 @@ void write_fault(TomlWriter& writer, const Fault& fault) {
   }
   if (fault.kind == FaultKind::kDelay || fault.kind == FaultKind::kDuplicate) {
     writer.write_duration("extra_delay", fault.extra_delay);
+  }
+  if (fault.notice.count() != 0) {
+    writer.write_duration("notice", fault.notice);
   }
   writer.write_duration("at", fault.start);
   writer.write_string("duration",
@@ -251,7 +254,7 @@ void write_output(TomlWriter& writer, const OutputConfig& output) {
 }  // namespace
 
 std::string describe_fault_kind(const Fault& fault) {
-  const std::string_view name = get_enum_name(fault.kind);
+  const std::string_view name = get_enum_name(fault.get_named_kind());
   if (has_probability(fault.kind)) {
     return fmt::format("{} {:g}%", name, 100 * fault.probability);
   }

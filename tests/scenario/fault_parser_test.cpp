@@ -130,6 +130,16 @@ TEST(FaultParserTest, OnePlaneNicLinksExist) {
                InputError);
 }
 
+TEST(FaultParserTest, DrainIsAnOutageWithANotice) {
+  const Fault fault =
+      parse_fault({"target=spine", "kind=drain", "at=5s"}, parse_with_overrides({})).at(0);
+
+  EXPECT_EQ(fault.kind, FaultKind::kDown);
+  EXPECT_EQ(fault.get_named_kind(), FaultKind::kDrain);
+  EXPECT_EQ(fault.start, 5s);
+  EXPECT_EQ(fault.notice, 1s);
+}
+
 TEST(FaultParserTest, RefusesInconsistentFaults) {
   const Scenario scenario = parse_with_overrides({});
   const std::vector<std::pair<std::vector<std::string>, std::string>> cases{
@@ -138,6 +148,8 @@ TEST(FaultParserTest, RefusesInconsistentFaults) {
       {{"target=leaf", "kind=down", "spine=0"}, "does not apply to target leaf"},
       {{"target=leaf", "kind=down", "probability=0.1"}, "does not apply to kind down"},
       {{"target=leaf", "kind=down", "direction=up"}, "applies only to targets"},
+      {{"target=leaf", "kind=down", "notice=1s"}, "does not apply to kind down"},
+      {{"target=nic", "kind=drain"}, "does not apply to target nic"},
       {{"target=leaf", "kind=crash"}, "applies only to target host"},
       {{"target=host", "kind=down"}, "expected crash or pause"},
       {{"target=plane", "kind=down", "count=9"}, "only 8 such targets"},

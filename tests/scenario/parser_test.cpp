@@ -204,10 +204,11 @@ fault = [
   {target = "spine", kind = "degrade", rate = "1Gbps"},
   {target = "plane", kind = "delay", extra_delay = "1ns"},
   {target = "host", kind = "pause"},
+  {target = "spine", kind = "drain", at = "2s", notice = "5ms"},
 ]
 )");
 
-  EXPECT_EQ(scenario.faults.size(), 7);
+  EXPECT_EQ(scenario.faults.size(), 8);
   EXPECT_EQ(write_and_reload(scenario), scenario);
 }
 
