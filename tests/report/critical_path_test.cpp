@@ -182,6 +182,23 @@ TEST(CriticalPathTest, LeavesTheWaitForALostAcknowledgementUnattributed) {
   EXPECT_EQ(unaffected_step.critical_path.blocks.at(0).times.unattributed, 0ns);
 }
 
+TEST(CriticalPathTest, DoesNotCallTheLaterEffectsOfAFaultQueueing) {
+  // The outage holds back NIC 0's write until it competes with the last block at NIC 3.
+  const std::string traffic = R"(traffic = [
+    { pattern = "ring", hosts = "0,3", size = "16MiB", wrap = false },
+    { name = "first", pattern = "ring", hosts = "2-3", size = 64, wrap = false },
+    { after = "first", pattern = "ring", hosts = "2-3", size = "64MiB", wrap = false, start = "400us" }]
+  )";
+  const StepResult healthy_step = run_traffic(traffic).steps.at(0);
+  const StepResult step =
+      run_traffic(traffic +
+                  R"(fault = [{ target = "nic", nic = 0, kind = "down", duration = "400us" }])")
+          .steps.at(0);
+  const PathTimes times = step.critical_path.blocks.back().times;
+  EXPECT_GT(times.unattributed, 100us);
+  EXPECT_LE(times.queueing, healthy_step.critical_path.blocks.back().times.queueing);
+}
+
 TEST(CriticalPathTest, AccountsForTheWholeStepInRandomScenarios) {
   std::uint32_t path_count = 0;
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {

@@ -8,6 +8,7 @@
 #include "analysis/metrics/chain_index.hpp"
 #include "analysis/metrics/chain_recorder.hpp"
 #include "analysis/metrics/resource_bound.hpp"
+#include "analysis/verdicts/failure_period.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -35,6 +36,10 @@ class PathTracer {
 
   CriticalPath trace_path(const WriteRecord& last) && {
     faults_ = select_faults(scenario_->faults, chunk_->start_time, last.completion_time);
+    const auto first_fault = std::ranges::find_if(faults_, [&](const Fault* fault) {
+      return covers_traffic(*fault, *topology_, *plan_, chunk_->step);
+    });
+    first_fault_time_ = first_fault == faults_.end() ? kNever : (*first_fault)->start;
     const ChainIdeal& chain = chunk_->chain_ideals.get_value(last.traffic_block);
     fault_budget_ =
         std::max(last.completion_time - chunk_->start_time - chunk_->fault_free_ideal.duration,
@@ -148,8 +153,9 @@ class PathTracer {
     const FaultDelay& delay = event.record.fault_delay;
     add_fault_time(delay.fault_index, delay.duration, remaining);
     times.posting += take_duration(remaining, event.record.post_time - release_time);
-    // A fault on the write's paths also acts indirectly, as by a lost ACK or a lower grant.
-    (faults.empty() ? times.queueing : times.unattributed) += remaining;
+    // A fault also acts indirectly and after its end, as by a lost ACK, a lower grant, or traffic
+    // that it has delayed or moved.
+    (event.get_time() <= first_fault_time_ ? times.queueing : times.unattributed) += remaining;
   }
 
   // Moves up to `limit` from `remaining` to the fault.
@@ -215,6 +221,7 @@ class PathTracer {
   const ResultChunk* chunk_;
   ChainIndex index_;
   FaultList faults_;  // Of the step, by start time.
+  Picoseconds first_fault_time_ = kNever;  // Of those that cover a write's path.
   // What the step took beyond its fault-free ideal time, or what faults add to the bound of its
   // last block if that is more, less the charges so far. It limits those for the other bytes of a
   // write's ends, which may have arrived earlier or waited elsewhere.
