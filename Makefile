@@ -30,8 +30,9 @@ lint:
 	@scripts/install-dependencies build lint
 	scripts/lint $(JOBS)
 
+# `make bench BASELINE=HEAD~1` also builds that commit, and runs the two in turns.
 bench: build
-	bench/speed/measure.py
+	bench/speed/measure.py $(if $(BASELINE),--baseline '$(BASELINE)' --repeats 3)
 
 compare: build
 	bench/transport/compare.py --jobs $(JOBS) --update-docs
@@ -47,7 +48,7 @@ package:
 	cpack --config build/CPackConfig.cmake -B build
 
 clean:
-	rm -rf build build-asan build-tsan build-lint build-pgo
+	rm -rf build build-asan build-tsan build-lint build-pgo build-baseline
 
 configure:
 	@scripts/install-dependencies build

@@ -4,6 +4,7 @@
 examples:
   measure.py
   measure.py --cases 'step/*' meridian --repeats 3
+  measure.py --baseline HEAD~1 --repeats 3
 """
 
 import argparse
@@ -12,6 +13,7 @@ import json
 import os
 import random
 import re
+import resource
 import shutil
 import statistics
 import subprocess
@@ -19,6 +21,8 @@ import tempfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
+
+from baseline import build_baseline
 
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 ROOT_DIRECTORY = BENCH_DIRECTORY.parents[1]
@@ -39,11 +43,13 @@ class Case:
 @dataclass(frozen=True)
 class Measurement:
     wall_seconds: float
+    cpu_seconds: float
     data_packet_count: int
     peak_rss_size: int
 
 
 FULL_FABRIC = "fabric.hosts=16384 fabric.nics_per_leaf=256"
+SHORT_WRITES = "fabric.hosts=1024 traffic.0.size=16KiB traffic.1.size=16KiB"
 CASES = [
     Case("step/1-thread", "step.toml", thread_count=1),
     Case("step/8-threads", "step.toml"),
@@ -88,6 +94,8 @@ CASES = [
     ),
     Case("scale/1024-nics", "permutation.toml", "traffic.0.size=1GiB", CORE_COUNT),
     Case("scale/131072-nics", "permutation.toml", FULL_FABRIC, CORE_COUNT),
+    Case("main-job/512-hosts", "meridian.toml", "fabric.hosts=512", CORE_COUNT),
+    Case("main-job/16KiB-writes", "meridian.toml", SHORT_WRITES, CORE_COUNT),
     Case("meridian", "meridian.toml", thread_count=CORE_COUNT, is_default=False),
     Case("meridian/typical", "meridian.toml", "hardware.preset=typical", CORE_COUNT, False),
 ]
@@ -121,29 +129,82 @@ def get_predicted_size(binary: Path, arguments: list[str]) -> float:
     return float(match[1]) * SIZE_UNITS[match[2]]
 
 
+def get_child_cpu_seconds() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
 def measure_run(binary: Path, arguments: list[str], output_directory: Path) -> Measurement:
     """Times the whole process, set-up, output and exit included."""
-    start_time = time.monotonic()
+    start_time, start_cpu_seconds = time.monotonic(), get_child_cpu_seconds()
     subprocess.run(
-        [binary, "run", *arguments, "--overwrite", f"--output={output_directory}"],
+        [binary, "run", *arguments, f"--output={output_directory}"],
         check=True,
         stdout=subprocess.DEVNULL,
     )
     wall_seconds = time.monotonic() - start_time
     summary = json.loads((output_directory / "summary.json").read_text())
-    return Measurement(wall_seconds, summary["packets"]["data"], summary["run"]["peak_rss_bytes"])
-
-
-def format_row(case: Case, measurements: list[Measurement], predicted_size: float) -> str:
-    times = [measurement.wall_seconds for measurement in measurements]
-    median_time = statistics.median(times)
-    time_range = f" ({min(times):.2f}-{max(times):.2f})" if len(times) > 1 else ""
-    rss_size = max(measurement.peak_rss_size for measurement in measurements)
-    return (
-        f"| {case.name} | {case.thread_count} | {median_time:.2f}{time_range} "
-        f"| {measurements[0].data_packet_count / median_time / 1e6:.1f} "
-        f"| {rss_size / 2**20:,.0f} | {predicted_size / 2**20:,.0f} |"
+    shutil.rmtree(output_directory)
+    return Measurement(
+        wall_seconds,
+        get_child_cpu_seconds() - start_cpu_seconds,
+        summary["packets"]["data"],
+        summary["run"]["peak_rss_bytes"],
     )
+
+
+def summarize_runs(measurements: list[Measurement]) -> Measurement:
+    """The median times and the largest peak."""
+    return Measurement(
+        statistics.median(measurement.wall_seconds for measurement in measurements),
+        statistics.median(measurement.cpu_seconds for measurement in measurements),
+        measurements[0].data_packet_count,
+        max(measurement.peak_rss_size for measurement in measurements),
+    )
+
+
+def format_wall_times(measurements: list[Measurement]) -> str:
+    times = [measurement.wall_seconds for measurement in measurements]
+    time_range = f" ({min(times):.2f}-{max(times):.2f})" if len(times) > 1 else ""
+    return f"{statistics.median(times):.2f}{time_range}"
+
+
+def format_cells(measurements: list[Measurement], predicted_size: float) -> list[str]:
+    result = summarize_runs(measurements)
+    return [
+        format_wall_times(measurements),
+        f"{result.data_packet_count / result.wall_seconds / 1e6:.1f}",
+        f"{result.peak_rss_size / 2**20:,.0f}",
+        f"{predicted_size / 2**20:,.0f}",
+    ]
+
+
+def format_baseline_cells(measurements: list[Measurement], others: list[Measurement]) -> list[str]:
+    result, baseline = summarize_runs(measurements), summarize_runs(others)
+    return [
+        format_wall_times(others),
+        f"{result.wall_seconds / baseline.wall_seconds:.2f}",
+        f"{result.cpu_seconds / baseline.cpu_seconds:.2f}",
+        f"{result.peak_rss_size / baseline.peak_rss_size:.2f}",
+    ]
+
+
+def measure_case(case: Case, binaries: list[Path], repeat_count: int) -> list[str]:
+    """Returns a row of the table. A second binary is the baseline; the two take turns."""
+    with tempfile.TemporaryDirectory() as directory:
+        arguments = make_arguments(case, Path(directory))
+        runs: list[list[Measurement]] = [[] for _ in binaries]
+        for _ in range(repeat_count):
+            for binary, measurements in zip(binaries, runs):
+                measurements.append(measure_run(binary, arguments, Path(directory) / "output"))
+        cells = format_cells(runs[0], get_predicted_size(binaries[0], arguments))
+    if len(runs) > 1:
+        cells += format_baseline_cells(runs[0], runs[1])
+    return [case.name, str(case.thread_count), *cells]
+
+
+def print_row(cells: list[str]) -> None:
+    print("|", " | ".join(cells), "|", flush=True)
 
 
 def main() -> None:
@@ -153,21 +214,23 @@ def main() -> None:
     parser.add_argument("--cases", nargs="+", metavar="GLOB", help="default: all but meridian")
     parser.add_argument("--repeats", type=int, default=1, help="runs of each case")
     parser.add_argument("--binary", type=Path, default=ROOT_DIRECTORY / "build" / "bin" / "spray")
+    parser.add_argument(
+        "--baseline", metavar="COMMIT|PROGRAM", help="runs in turns with it, and prints the ratios"
+    )
     options = parser.parse_args()
 
-    print("| Case | Threads | Seconds | M data packets/s | Peak MiB | Predicted MiB |")
-    print("| --- | --- | --- | --- | --- | --- |")
+    binaries = [options.binary]
+    columns = ["Case", "Threads", "Seconds", "M data packets/s", "Peak MiB", "Predicted MiB"]
+    if options.baseline:
+        path = Path(options.baseline)
+        binaries.append(path if path.is_file() else build_baseline(ROOT_DIRECTORY, options.baseline))
+        columns += ["Baseline seconds", "Wall ratio", "CPU ratio", "Memory ratio"]
+    print_row(columns)
+    print_row(["---"] * len(columns))
     for case in CASES:
         globs = options.cases or (["*"] if case.is_default else [])
         if any(fnmatch.fnmatchcase(case.name, glob) for glob in globs):
-            with tempfile.TemporaryDirectory() as directory:
-                arguments = make_arguments(case, Path(directory))
-                measurements = [
-                    measure_run(options.binary, arguments, Path(directory) / "output")
-                    for _ in range(options.repeats)
-                ]
-                predicted_size = get_predicted_size(options.binary, arguments)
-            print(format_row(case, measurements, predicted_size), flush=True)
+            print_row(measure_case(case, binaries, options.repeats))
 
 
 if __name__ == "__main__":
