@@ -66,7 +66,18 @@ Wrong guess: the recovery time alone is good enough above the limit. A build wit
 | It gives `held` only without oversubscription, and without late or dependent writes | 117 | 1 | 1 | 246 |
 
 The rule was chosen on these jobs, and not checked on new ones. Its price is 112 `not_tested` that are rightly `held`, up from 39. The main job meets it, and is `held` at 256, 512 and 1,024 hosts.
-A pace score at any size needs each sender's backlog and a second pass over the leaves at the step's end; that was not built.
+
+**On 500 new jobs without oversubscription that rule failed**: 15 of its 445 `held` were wrong, all by a dip in the tail, and 14 with uneven sizes. It is replaced by a lower bound on the pace.
+The exact score needs each sender's backlog. A drain time of the receivers' ports alone is smaller, so it owes more, and needs only the series that the recovery time keeps.
+A leaf first judges its receivers by its own drain time, and sends only those that fail to be judged by the largest of all leaves. That avoids a second round.
+
+| Rule, on the 500 jobs | `held` | Of those, exactly `broken` or `inconclusive` | Undecided, but exactly `held` |
+| --- | ---: | ---: | ---: |
+| The recovery time, under preconditions | 445 | 9 and 6 | 43 |
+| **The recovery time and the bound** | 394 | 0 | 79 |
+
+The main job with 256 hosts, typical hardware and a dead plane has a pace of 0.98, and 0.95 with the receivers' drain time. The bound judges flaps, dependent writes and earlier failures too, so the preconditions are gone.
+Rejected on paper: `held` only if every window reaches 85% of the capacity, which no lasting failure does in a step's tail.
 
 ### Cost
 

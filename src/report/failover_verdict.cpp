@@ -22,6 +22,7 @@ struct FailureTests {
   metrics::PaceScore pace;
   const ControlResults::FaultResult* control;  // Null if none was run.
   bool is_recovery_tested;                     // A window after kMaxRecoveryTime was judged.
+  bool is_pace_exact;                          // Otherwise its score is a lower bound.
   bool has_other_fault = false;                // Set only if a test fails.
 
   [[nodiscard]] bool fails_recovery() const {
@@ -38,7 +39,7 @@ struct FailureTests {
   }
   [[nodiscard]] bool has_worse_pace() const {
     const double control_score = control->pace_score.value_or(1.0);
-    return fails_pace() &&
+    return is_pace_exact && fails_pace() &&
            (control_score >= kMinPaceScore || pace.score < kMinPaceScore * control_score);
   }
 
@@ -96,8 +97,6 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
   // An injected fault ends the judging of earlier ones, which the control could not know.
   const bool has_control =
       summary.control != nullptr && summary.control->faults.size() == faults.size();
-  const bool can_hold = metrics::has_complete_records(summary.plan) ||
-                        metrics::is_recovery_sufficient(summary.scenario);
   std::vector<FailureTests> failures;
   for (std::uint32_t index = 0; index < faults.size(); ++index) {
     const metrics::FaultTotals& totals = summary.results.totals.faults.get_value(index);
@@ -107,15 +106,15 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
            metrics::covers_traffic(faults[index], summary.topology, summary.plan, 0)))) {
       continue;
     }
-    // A flap's later outages can prolong its recovery time, so only a short one shows anything.
-    const bool has_recovery = faults[index].kind == FaultKind::kDown ||
-                              (!metrics::has_complete_records(summary.plan) &&
-                               totals.recovery.duration <= metrics::kMaxRecoveryTime);
-    const metrics::Recovery recovery = has_recovery ? totals.recovery : metrics::Recovery{};
-    FailureTests tests{index, recovery, totals.pace,
+    // A flap's later outages can prolong its recovery time.
+    const metrics::Recovery recovery =
+        faults[index].kind == FaultKind::kDown ? totals.recovery : metrics::Recovery{};
+    FailureTests tests{index,
+                       recovery,
+                       totals.pace,
                        has_control ? &summary.control->faults[index] : nullptr,
-                       recovery.certain_end > metrics::kMaxRecoveryTime};
-    tests.is_recovery_tested = tests.is_recovery_tested && (can_hold || tests.fails_recovery());
+                       recovery.certain_end > metrics::kMaxRecoveryTime,
+                       metrics::has_complete_records(summary.plan)};
     tests.has_other_fault = tests.fails_any() && has_other_fault(summary, faults[index]);
     failures.push_back(tests);
   }
@@ -136,14 +135,18 @@ std::string describe_tests(const FailureTests& tests) {
                         format_time(tests.recovery.duration), tests.recovery.nic);
   }
   if (tests.pace.is_judged()) {
-    text += fmt::format(" The lowest pace was {} of the owed bytes (NIC {}, from {} to {}).",
-                        format_pace_score(tests.pace.score), tests.pace.nic,
-                        format_time(tests.pace.start_time), format_time(tests.pace.end_time));
+    text += fmt::format(" The lowest pace was {}{} of the owed bytes (NIC {}, from {} to {}).",
+                        tests.is_pace_exact ? "" : "at least ", format_pace_score(tests.pace.score),
+                        tests.pace.nic, format_time(tests.pace.start_time),
+                        format_time(tests.pace.end_time));
   }
   return text;
 }
 
 std::string describe_control(const FailureTests& tests) {
+  if (!tests.is_pace_exact && tests.fails_pace() && !tests.fails_recovery()) {
+    return " The step is too large for the exact pace: run a smaller fabric.";
+  }
   if (!tests.fails_any()) {
     return "";
   }
@@ -175,17 +178,6 @@ std::string_view describe_equal_share(const FailureTests& tests) {
              ? " Writes that were posted after the failure share its senders, and it got 85% of an "
                "equal share."
              : "";
-}
-
-std::string_view describe_missing_pace(const RunSummary& summary) {
-  if (metrics::has_complete_records(summary.plan)) {
-    return "";
-  }
-  return metrics::is_recovery_sufficient(summary.scenario)
-             ? " The step is too large for the pace test, so only receivers that were saturated "
-               "before a failure are judged."
-             : " The step is too large for the pace test, which oversubscribed leaves and late or "
-               "dependent writes need: run a smaller fabric.";
 }
 
 std::string describe_untested_failures(std::span<const FailureTests> failures) {
@@ -236,7 +228,9 @@ metrics::PaceScore get_pace_score(const RunSummary& summary, std::uint32_t fault
   const bool has_failed_write = std::ranges::any_of(totals.blocks, [](const auto& block) {
     return block.second.get_ok_count() != block.second.get_write_count();
   });
-  return has_failed_write ? metrics::PaceScore{} : totals.faults.get_value(fault_index).pace;
+  return has_failed_write || !metrics::has_complete_records(summary.plan)
+             ? metrics::PaceScore{}
+             : totals.faults.get_value(fault_index).pace;
 }
 
 PromiseResult judge_failover(const RunSummary& summary) {
@@ -267,23 +261,19 @@ PromiseResult judge_failover(const RunSummary& summary) {
   const std::string flap_text = describe_long_flap(summary);
   result.has_miss = worst.fails_any() || !flap_text.empty();
   if (result.verdict == Verdict::kNotTested) {
-    result.evidence = worst.recovery.certain_end > metrics::kMaxRecoveryTime
-                          ? "No write failed." + describe_tests(worst)
-                          : "No write failed, but no failure had a window to judge after 200 us: "
-                            "the traffic or the "
-                            "failure ended, or another fault started.";
-    result.evidence += describe_missing_pace(summary);
+    result.evidence =
+        "No write failed, but no failure had a window to judge after 200 us: the traffic or the "
+        "failure ended, or another fault started.";
     return result;
   }
   result.evidence = fmt::format(
-      "No write failed.{}{}{}{}{}{}{}{}",
+      "No write failed.{}{}{}{}{}{}{}",
       summary.scenario.faults.size() == 1
           ? ""
           : fmt::format(" Each failure is judged until the next fault; the worst is fault {}.",
                         worst.fault_index),
       describe_tests(worst), describe_equal_share(worst), describe_control(worst),
-      describe_other_fault(worst), describe_untested_failures(failures), flap_text,
-      describe_missing_pace(summary));
+      describe_other_fault(worst), describe_untested_failures(failures), flap_text);
   return result;
 }
 

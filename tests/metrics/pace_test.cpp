@@ -203,24 +203,18 @@ TEST(StepReplayTest, ASenderOwesItsPortsToItsLastOpenConnection) {
 }
 
 TEST(LargeStepTest, KeepsNoRecordOfEachWrite) {
-  for (const auto& [size, expected_count] : {std::pair("127MiB", 1), std::pair("129MiB", 0)}) {
+  for (const auto& [size, expected_size] : {std::pair("127MiB", 4160), std::pair("129MiB", 4096)}) {
     const test::MeasuredScenario model(
         std::string(test::kSmallRing).append(kPlaneFailure),
         {"traffic.0.writes=1024", std::string("traffic.0.size=") + size});
     LeafRecorder recorder = model.make_recorder(0);
+    const workload::PlannedWrite write = model.plan.get_incoming_write(0, 0, 0);
     recorder.record_placement(0, {}, 0, 4096, 400us);
-    EXPECT_EQ(recorder.end_step(300ms).rows.at(0).receivers.size(), expected_count) << size;
-  }
-}
-
-TEST(LargeStepTest, RecoveryTimeSufficesOnlyIfEveryReceiverCanBeSaturatedFromTheStart) {
-  const auto is_sufficient = [](const std::string& assignment) {
-    return is_recovery_sufficient(parse_scenario(test::kSmallRing, {assignment}));
-  };
-  EXPECT_TRUE(is_sufficient("traffic.0.jitter=200us"));
-  for (const char* assignment :
-       {"fabric.spines=1", "traffic.0.jitter=201us", "traffic.0.rounds=2"}) {
-    EXPECT_FALSE(is_sufficient(assignment)) << assignment;
+    recorder.record_write(test::make_placed_write(write, 0us, 400us));
+    // Only the records by write count wire bytes.
+    const ResultChunk chunk = recorder.end_step(300ms);
+    const PlacementSeries::Reader reader(chunk.rows.at(0).receivers.at(0).placements);
+    EXPECT_EQ(reader.get_entry().size, expected_size) << size;
   }
 }
 

@@ -220,7 +220,7 @@ class PathTracer {
   const workload::TrafficPlan* plan_;
   const ResultChunk* chunk_;
   ChainIndex index_;
-  FaultList faults_;  // Of the step, by start time.
+  FaultList faults_;                       // Of the step, by start time.
   Picoseconds first_fault_time_ = kNever;  // Of those that cover a write's path.
   // What the step took beyond its fault-free ideal time, or what faults add to the bound of its
   // last block if that is more, less the charges so far. It limits those for the other bytes of a

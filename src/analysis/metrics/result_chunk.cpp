@@ -197,6 +197,7 @@ void ResultChunk::merge(ResultChunk&& other) {
   merge_top_elements(busiest_receivers, other.busiest_receivers, kBusiestReceiverCount, is_busier);
   goodput.merge(other.goodput);
   open_goodput.merge(other.open_goodput);
+  drain_times.merge(other.drain_times);
   std::move(other.rows.begin(), other.rows.end(), std::back_inserter(rows));
 }
 

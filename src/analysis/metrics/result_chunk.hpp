@@ -14,6 +14,7 @@
 #include "analysis/metrics/link_id.hpp"
 #include "analysis/metrics/write_record.hpp"
 #include "analysis/suspects/evidence.hpp"
+#include "analysis/verdicts/drain_times.hpp"
 #include "analysis/verdicts/placement_series.hpp"
 
 // Mergeable results. Every value is an integer, and every merge is a sum, a minimum, a maximum or a
@@ -369,6 +370,7 @@ struct ResultChunk {
   KeyedTable<std::int64_t, Counter> goodput;    // Placed bytes, by the index of the output bin.
   // The same, so far, for a bin that the next step shares. A later chunk has its final value.
   KeyedTable<std::int64_t, Counter> open_goodput;
+  DrainTimes drain_times;  // Only in a step without complete records.
   std::vector<LeafRows> rows;
 
   // Requires the same step and disjoint leaves.
@@ -378,7 +380,7 @@ struct ResultChunk {
   void visit_state(Archive& archive) {
     archive(step, leaf_count, start_time, ideal, fault_free_ideal, fault_delays, block_ideals,
             chain_ideals, transfer_times, totals, placed_size, receiver_count, busiest_receivers,
-            goodput, open_goodput, rows);
+            goodput, open_goodput, drain_times, rows);
   }
 };
 

@@ -4,13 +4,16 @@
 #include <utility>
 
 #include "analysis/verdicts/failure_period.hpp"
+#include "analysis/verdicts/pace_bound.hpp"
 #include "analysis/verdicts/recovery_time.hpp"
 
 namespace spray::metrics {
 
 FailoverRecorder::FailoverRecorder(const LeafContext& context,
                                    const OutgoingSizesCache& outgoing_sizes)
-    : context_(context), outgoing_sizes_(&outgoing_sizes) {
+    : context_(context),
+      outgoing_sizes_(&outgoing_sizes),
+      has_complete_records_(has_complete_records(*context.plan)) {
   reset_records();
 }
 
@@ -42,7 +45,7 @@ void FailoverRecorder::update_schedule(Picoseconds time) {
     if (period.start > step_start_) {
       first_fault_start_ = std::min(first_fault_start_, period.start);
     }
-    if (!period.failures.empty() && has_complete_records(*context_.plan) &&
+    if (!period.failures.empty() &&
         std::max(period.start + kMaxRecoveryTime, step_start_) < period.end) {
       pace_start_ = std::min(pace_start_, period.start + kMaxRecoveryTime);
     }
@@ -80,11 +83,11 @@ bool FailoverRecorder::begin_slot(std::uint32_t nic_index, std::int64_t slot,
   const Picoseconds time = slot * kSlotDuration;
   update_schedule(time);
   // Until a fault starts, only the last window before it is needed.
-  if (time < first_fault_start_ &&
+  if (time < std::min(first_fault_start_, pace_start_) &&
       receiver.record.placements.get_encoded_size() > kMaxIdleSeriesSize) {
     receiver.record.placements.drop_entries(slot - kWindowSlotCount);
   }
-  return time >= pace_start_;
+  return time >= pace_start_ && has_complete_records_;
 }
 
 void FailoverRecorder::record_write(const WriteRecord& record) {
@@ -103,16 +106,21 @@ void FailoverRecorder::record_write(const WriteRecord& record) {
 std::vector<ReceiverRecord> FailoverRecorder::end_step(Picoseconds next_start_time,
                                                        ResultChunk& chunk) {
   RecoveryMeter meter(context_, *outgoing_sizes_, {chunk.step, step_start_, next_start_time});
-  std::vector<ReceiverRecord> detailed_records;
+  std::vector<ReceiverRecord> records;
   for (Receiver& receiver : receivers_) {
     meter.measure_receiver(receiver.record, chunk.totals);
-    if (receiver.by_write.get_encoded_size() != 0) {
+    if (has_complete_records_) {
       receiver.record.placements = std::move(receiver.by_write);
-      detailed_records.push_back(std::move(receiver.record));
+    }
+    if (receiver.record.placements.get_encoded_size() != 0) {
+      records.push_back(std::move(receiver.record));
     }
   }
   reset_records();
-  return detailed_records;
+  if (!has_complete_records_) {
+    bound_leaf_pace(context_, records, chunk);
+  }
+  return records;
 }
 
 }  // namespace spray::metrics

@@ -20,8 +20,8 @@ class FailoverRecorder {
   FailoverRecorder(const LeafContext& context, const OutgoingSizesCache& outgoing_sizes);
 
   void begin_step(Picoseconds start_time);
-  // Adds the recovery times to `chunk`, and returns the records that replay_step needs. Requires
-  // close_slot for each NIC.
+  // Adds the recovery times to `chunk`, and returns the records that replay_step or
+  // bound_step_pace needs. Requires close_slot for each NIC.
   std::vector<ReceiverRecord> end_step(Picoseconds next_start_time, ResultChunk& chunk);
 
   // Call before the NIC's first placement in each slot. `placed_size` counts the step's earlier
@@ -83,6 +83,7 @@ class FailoverRecorder {
 
   LeafContext context_;
   const OutgoingSizesCache* outgoing_sizes_;
+  bool has_complete_records_;
   Picoseconds step_start_{0};
   std::vector<Receiver> receivers_;
   Batch batch_;

@@ -67,18 +67,6 @@ bool has_complete_records(const workload::TrafficPlan& plan) {
          kMaxPacketCount;
 }
 
-bool is_recovery_sufficient(const Scenario& scenario) {
-  const auto has_late_write = [](const TrafficBlock& block) {
-    const Picoseconds slack = kMaxRecoveryTime - block.start - block.jitter - block.compute.max;
-    return block.has_internal_dependencies() || !block.predecessors.empty() ||
-           slack < Picoseconds{0} ||
-           std::ranges::any_of(block.listed_writes,
-                               [&](const ListedWrite& row) { return row.start > slack; });
-  };
-  return scenario.fabric.spine_count >= scenario.fabric.nics_per_leaf &&
-         std::ranges::none_of(scenario.traffic, has_late_write);
-}
-
 std::vector<FailurePeriod> list_failure_periods(const FaultList& faults,
                                                 const FabricConfig& fabric) {
   std::vector<FailurePeriod> periods;

@@ -20,12 +20,9 @@ bool is_judged_failure(const Fault& fault, const FabricConfig& fabric);
 bool covers_traffic(const Fault& fault, const Topology& topology, const workload::TrafficPlan& plan,
                     std::uint32_t step, Picoseconds max_start = kNever);
 
-// Whether a step is small enough for a record of each write's placements, which the pace needs.
+// Whether a step is small enough for a record of each write's placements, which the exact
+// pace needs.
 bool has_complete_records(const workload::TrafficPlan& plan);
-
-// Whether the recovery time can show promise 3 without the pace: no leaf is oversubscribed, and no
-// write waits for another or is planned later than kMaxRecoveryTime into its step.
-bool is_recovery_sufficient(const Scenario& scenario);
 
 // The faults that start at one instant. They are judged together, until another fault starts or
 // the last of `failures` ends; without any, the last of `faults`.

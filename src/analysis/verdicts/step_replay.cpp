@@ -1,64 +1,21 @@
 #include "analysis/verdicts/step_replay.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <functional>
-#include <limits>
 #include <map>
 #include <optional>
 #include <set>
 #include <utility>
 
-#include "analysis/metrics/path_latency.hpp"
 #include "analysis/verdicts/backlog_table.hpp"
-#include "analysis/verdicts/failure_period.hpp"
+#include "analysis/verdicts/pace_windows.hpp"
 
 namespace spray::metrics {
 namespace {
 
-constexpr Picoseconds kMinDrainTime = std::chrono::microseconds{20};
-constexpr double kMinOwedPacketCount = 100;
 // Rates are summed as integers in this unit, so that the order of the placements has no effect.
 constexpr double kRateUnit = 0x1p-40;
 __extension__ using WideSum = __int128;
-constexpr std::int64_t kNoSlot = std::numeric_limits<std::int64_t>::max();
-
-// From the post of `write` until its bytes are owed: a round trip, or on slow links the least time
-// in which its first packet can be placed.
-Picoseconds compute_owing_delay(const LeafContext& context, const workload::PlannedWrite& write) {
-  const Scenario& scenario = *context.scenario;
-  const bool is_local = is_local_connection(*context.topology, write.source, write.destination);
-  const auto payload_size =
-      static_cast<std::uint32_t>(std::min<std::uint64_t>(write.size, scenario.transport.mtu));
-  return std::max(
-      scenario.fabric.get_unloaded_round_trip(),
-      get_round_trip(scenario.fabric, is_local) / 2 +
-          scenario.fabric.link_rate.compute_serialization_delay(payload_size + kHeaderSize) +
-          compute_forwarding_delay(scenario, payload_size, is_local));
-}
-
-// Consecutive slots that are all judged, or all within kMaxRecoveryTime of an outage's start.
-struct Segment {
-  std::int64_t end_slot;
-  bool is_judged;
-};
-
-// The segment from `slot` on. `flaps` are those whose every outage gets its own recovery time.
-Segment find_segment(const FaultList& flaps, std::int64_t slot) {
-  const Picoseconds time = slot * kSlotDuration;
-  Picoseconds next_outage = kNever;
-  for (const Fault* flap : flaps) {
-    const Picoseconds last_time = std::min(time, flap->end - Picoseconds{1});
-    const Picoseconds outage = last_time - (last_time - flap->start) % flap->period;
-    if (time < outage + kMaxRecoveryTime) {
-      return {round_up_to_slot(outage + kMaxRecoveryTime), false};
-    }
-    if (outage + flap->period < flap->end) {
-      next_outage = std::min(next_outage, outage + flap->period);
-    }
-  }
-  return {round_up_to_slot(next_outage), true};
-}
 
 // Replays the posts and placements of one step in time order. Its state is that at the start of a
 // slot, and it skips the slots at which nothing changes. Sizes are wire bytes.
@@ -67,7 +24,6 @@ class StepReplay {
   StepReplay(const LeafContext& context, std::span<const ReceiverRecord> records,
              const ResultChunk& chunk, const FaultList& capacity_faults)
       : context_(context),
-        min_owed_size_(kMinOwedPacketCount * (context.scenario->transport.mtu + kHeaderSize)),
         capacity_(*context.topology, capacity_faults),
         senders_(context.scenario->fabric.get_nic_count()) {
     for (const ReceiverRecord& record : records) {
@@ -79,17 +35,16 @@ class StepReplay {
   }
 
   // Periods must come in time order.
-  PaceScore measure_period(const FailurePeriod& period, const FaultList& flaps,
-                           Recovery& recovery) {
+  PaceScore measure_period(const PacePeriod& period, Recovery& recovery) {
     PlaneMask failed_planes = 0;  // That only some connections lose.
     for (const Fault* failure : period.failures) {
       failed_planes |= failure->target == FaultTarget::kPlane ? 0 : PlaneMask{1} << failure->plane;
     }
     score_ = {};
     SurvivingCapacity::Epoch epoch;
-    Segment segment{0, false};
+    PacePeriod::Segment segment{0, false};
     const std::int64_t end_slot = round_up_to_slot(period.end);
-    for (std::int64_t slot = round_up_to_slot(period.start + kMaxRecoveryTime); slot < end_slot;) {
+    for (std::int64_t slot = period.get_first_slot(); slot < end_slot;) {
       const bool is_new_epoch = slot * kSlotDuration >= epoch.end;
       if (is_new_epoch) {
         backlogs_.reset();
@@ -102,7 +57,7 @@ class StepReplay {
       const std::int64_t window_slot = judge_undecided_windows(period, slot, recovery);
       event_slot = std::min(event_slot, window_slot);
       if (slot >= segment.end_slot) {
-        segment = find_segment(flaps, slot);
+        segment = period.find_segment(slot);
         first_window_slot_ = slot;
       }
       if (!segment.is_judged) {
@@ -161,28 +116,19 @@ class StepReplay {
     bool is_post;  // Otherwise the write becomes owed.
   };
 
-  // With the receiver's running totals at its start.
-  struct Window {
-    std::int64_t slot;
-    std::uint64_t placed_size;
-    double owed_size;
-  };
-
   struct Receiver {
     const ReceiverRecord* record;
     PlacementSeries::Reader reader;
     std::uint32_t first_write;  // Its writes are consecutive, by incoming index.
     std::uint32_t first_connection;
     std::uint32_t end_connection;
+    PaceWindows windows;
     std::uint32_t open_count = 0;  // Of its connections.
     bool is_active = false;
     std::int64_t last_open_slot = 0;
     std::int64_t backlog = 0;   // Of the owed writes.
     WideSum weighted_rate = 0;  // Their routes' rates, each times its unplaced bytes.
-    std::uint64_t placed_size = 0;
-    double owed_size = 0.0;
-    RingQueue<Window> windows{};
-    double offer = 0.0;  // By compute_offer, for the slots before the next.
+    double offer = 0.0;         // By compute_offer, for the slots before the next.
     std::int64_t offer_end_slot = 0;
   };
 
@@ -219,7 +165,8 @@ class StepReplay {
       undecided_windows_.push_back({window, receivers_.size()});
     }
     receivers_.push_back({&record, PlacementSeries::Reader(record.placements), first_write,
-                          first_connection, static_cast<std::uint32_t>(connections_.size())});
+                          first_connection, static_cast<std::uint32_t>(connections_.size()),
+                          PaceWindows(record.nic, context_.scenario->transport.mtu + kHeaderSize)});
   }
 
   std::span<Connection> get_connections(const Receiver& receiver) {
@@ -288,7 +235,7 @@ class StepReplay {
       const std::int64_t size = reader.get_entry().size;
       Write& write = writes_[receiver.first_write + reader.get_entry().write_index];
       Connection& connection = connections_[write.connection_index];
-      receiver.placed_size += size;
+      receiver.windows.add_placement(size);
       receiver.last_open_slot = reader.get_entry().slot;
       write.unplaced_size -= size;
       if (write.is_posted) {
@@ -378,51 +325,14 @@ class StepReplay {
               ? std::min(backlog / drain_time,
                          kRateUnit * static_cast<double>(receiver->weighted_rate) / backlog)
               : 0.0;
-      judge_windows(*receiver, slot, end_slot, rate * static_cast<double>(kSlotDuration.count()));
+      receiver->windows.drop_windows(first_window_slot_);
+      receiver->windows.judge_slots(slot, end_slot,
+                                    rate * static_cast<double>(kSlotDuration.count()), score_);
       // Without a backlog, a window can end only by reaching its least length.
       receiver->is_active =
           receiver->open_count != 0 || end_slot <= receiver->last_open_slot + kWindowSlotCount;
       return !receiver->is_active;
     });
-  }
-
-  // Starts a window at `slot`, and ends those that are complete before `end_slot`. Each slot owes
-  // `slot_size`. A window that starts later in this time would lack no more bytes.
-  void judge_windows(Receiver& receiver, std::int64_t slot, std::int64_t end_slot,
-                     double slot_size) {
-    // Windows whose starts are closer than this are almost the same. It bounds their number.
-    constexpr double kMinStartDistance = 64;
-    RingQueue<Window>& windows = receiver.windows;
-    while (!windows.is_empty() && windows[0].slot < first_window_slot_) {
-      windows.pop_front();
-    }
-    if (slot_size > 0.0 &&
-        (windows.is_empty() ||
-         receiver.owed_size >= windows[windows.get_size() - 1].owed_size + kMinStartDistance)) {
-      windows.append() = {slot, receiver.placed_size, receiver.owed_size};
-    }
-    for (; !windows.is_empty(); windows.pop_front()) {
-      const Window& window = windows[0];
-      const double owed_size = receiver.owed_size - window.owed_size;
-      auto slot_count = static_cast<double>(std::max(window.slot + kWindowSlotCount - slot, {}));
-      if (owed_size < min_owed_size_) {
-        if (slot_size <= 0.0) {
-          break;
-        }
-        slot_count = std::max(slot_count, std::ceil((min_owed_size_ - owed_size) / slot_size));
-      }
-      if (slot_count >= static_cast<double>(end_slot - slot)) {
-        break;
-      }
-      const std::uint64_t placed_size = receiver.placed_size - window.placed_size;
-      const double score = static_cast<double>(placed_size) / (owed_size + slot_count * slot_size);
-      if (score <= score_.score) {
-        score_.merge({score, window.slot * kSlotDuration,
-                      (slot + static_cast<std::int64_t>(slot_count)) * kSlotDuration,
-                      receiver.record->nic, placed_size});
-      }
-    }
-    receiver.owed_size += static_cast<double>(end_slot - slot) * slot_size;
   }
 
   // See PaceScore::has_equal_share.
@@ -467,7 +377,6 @@ class StepReplay {
   }
 
   LeafContext context_;
-  double min_owed_size_;
   SurvivingCapacity capacity_;
   std::optional<BacklogTable> backlogs_;  // Unset while the sweep advances to a new epoch.
   std::vector<Sender> senders_;           // By NIC id.
@@ -486,32 +395,17 @@ class StepReplay {
 
 void replay_step(const LeafContext& context, std::span<const ReceiverRecord> records,
                  ResultChunk& chunk) {
-  // A fault that starts after the step's last placement may not have been injected yet.
-  Picoseconds end_time = chunk.start_time;
-  for (const ReceiverRecord& record : records) {
-    for (const WriteTimes& times : record.writes) {
-      end_time = std::max(end_time, times.placement_time);
-    }
-  }
+  const Picoseconds end_time = find_last_placement_time(records, chunk.start_time);
   const std::vector<Fault>& faults = context.scenario->get_judged_faults();
   StepReplay replay(context, records, chunk,
                     select_faults(context.scenario->faults, chunk.start_time, end_time));
-  FaultList flaps;
-  for (const FailurePeriod& period : list_failure_periods(
-           select_faults(faults, chunk.start_time, end_time), context.scenario->fabric)) {
-    std::ranges::copy_if(period.faults, std::back_inserter(flaps), [&](const Fault* fault) {
-      return fault->kind == FaultKind::kFlap &&
-             fault->period - fault->down_time >= kMaxRecoveryTime &&
-             covers_traffic(*fault, *context.topology, *context.plan, chunk.step);
-    });
-    if (period.failures.empty() || period.end <= chunk.start_time) {
-      continue;
-    }
+  for (const PacePeriod& period :
+       list_pace_periods(context, chunk.step, chunk.start_time, end_time)) {
     const auto get_totals = [&](const Fault* fault) -> FaultTotals& {
       return chunk.totals.faults[static_cast<std::uint32_t>(fault - faults.data())];
     };
     const PaceScore score =
-        replay.measure_period(period, flaps, get_totals(period.faults.front()).recovery);
+        replay.measure_period(period, get_totals(period.faults.front()).recovery);
     for (const Fault* failure : period.failures) {
       get_totals(failure).pace = score;
     }

@@ -7,6 +7,7 @@
 
 #include "analysis/verdicts/failure_period.hpp"
 #include "analysis/verdicts/incast_preconditions.hpp"
+#include "analysis/verdicts/pace_bound.hpp"
 #include "analysis/verdicts/step_replay.hpp"
 
 namespace spray::metrics {
@@ -40,10 +41,14 @@ void judge_step(const Scenario& scenario, const Topology& topology,
     std::ranges::move(std::exchange(rows.receivers, {}), std::back_inserter(records));
   }
   // The bytes of a failed write would stay in every backlog.
-  if (!records.empty() && std::ranges::all_of(chunk.totals.blocks, [](const auto& block) {
+  if (std::ranges::all_of(chunk.totals.blocks, [](const auto& block) {
         return block.second.get_ok_count() == block.second.get_write_count();
       })) {
-    replay_step(context, records, chunk);
+    if (!has_complete_records(plan)) {
+      bound_step_pace(context, records, chunk);
+    } else if (!records.empty()) {
+      replay_step(context, records, chunk);
+    }
   }
   distribute_recoveries(context, chunk);
   check_incast_preconditions(context, chunk);
