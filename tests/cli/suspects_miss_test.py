@@ -1,5 +1,6 @@
 """Scenarios in which suspects.csv missed a fault or named a healthy component, on most seeds."""
 
+import re
 import tomllib
 import unittest
 from collections import defaultdict
@@ -851,6 +852,61 @@ class WeakEvidenceTest(DiagnosisTestCase):
             ["target='plane', count=8, kind='corrupt', probability=0.003"],
             seeds=(19,),
         )
+
+
+class ConfirmationTest(CliTestCase):
+    """Runs that confirmed a healthy component."""
+
+    def run_job(self, text: str) -> tuple[set[str], set[str]]:
+        """Asserts that each confirmed row is a fault. Returns those rows and the faults."""
+        self.write_file("job.toml", text)
+        self.run_spray("run", "job.toml", "--output=last", "--threads=2")
+        faults = set(map(format_component, tomllib.loads(self.read_file("last/scenario.toml"))["fault"]))
+        rows = self.read_rows("last/suspects.csv")
+        confirmed = {format_component(row) for row in rows if row["status"] == "confirmed"}
+        # With entropy labels, a row has no spine.
+        pools = {re.sub(r" spine=\d+", "", fault) for fault in faults}
+        self.assertLessEqual(confirmed, faults | pools)
+        self.assertTrue(rows)
+        return confirmed, faults
+
+    def test_dead_links_of_a_spine_are_confirmed_if_its_other_two_carry_packets(self) -> None:
+        confirmed, faults = self.run_job("""seed = 9501019
+fabric = {hosts=12, nics_per_host=4, nics_per_leaf=4, link_rate="50Gbps", link_delay="500ns"}
+traffic = [{pattern="all-to-all", size=272727, skew=0.5}]
+fault = [{target="fabric-link", kind="down", at="5us", plane=0, spine=1, count=10}]""")
+        self.assertEqual(confirmed, faults)
+
+    def test_spine_is_not_confirmed_if_two_of_its_links_share_no_packet(self) -> None:
+        self.run_job("""seed = 11000939
+fabric = {hosts=24, nics_per_host=4, nics_per_leaf=8, spines=4}
+traffic = [{pattern="permutation", size="2MB"}]
+fault = [{target="fabric-link", kind="down", silent=true, plane=0, spine=1, count=10}]""")
+
+    def test_peer_of_a_corrupting_link_is_not_confirmed_from_reports(self) -> None:
+        confirmed, faults = self.run_job("""seed = 9501384
+fabric = {hosts=24, nics_per_host=1, nics_per_leaf=4, planes=4, trimming=false}
+hardware = {preset="typical"}
+job = {steps=28}
+traffic = [{pattern="permutation", size="15MB"}]
+fault = [{target="nic-link", kind="corrupt", at="80us", silent=true, probability=0.1}]""")
+        self.assertEqual(confirmed, faults)
+
+    def test_entropy_labels_confirm_no_nic_link_behind_a_dead_uplink(self) -> None:
+        self.run_job("""seed = 9501587
+fabric = {hosts=24, nics_per_host=1, nics_per_leaf=4, planes=4, link_rate="400Gbps"}
+transport = {path_label="entropy"}
+traffic = [{pattern="ring", size="4MB", rounds=6, placement="random"}]
+fault = [
+  {target="spine", kind="degrade", at="72us", rate="25Gbps", plane=2, spine=0},
+  {target="fabric-link", kind="down", at="1us", silent=true, plane=2, leaf=0, spine=0},
+]""")
+
+    def test_nic_between_two_dead_peers_is_not_confirmed(self) -> None:
+        self.run_job("""seed = 11000853
+fabric = {hosts=12, nics_per_host=2, nics_per_leaf=4, cabling="rail-optimized", port_buffer="256KiB"}
+traffic = [{pattern="permutation", size="4MB"}]
+fault = [{target="nic", kind="down", silent=true, count=3, duration="200us"}]""")
 
 
 class KnownIssueSuspectsTest(DiagnosisTestCase):

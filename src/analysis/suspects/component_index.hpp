@@ -67,6 +67,10 @@ class ComponentIndex {
   [[nodiscard]] ComponentId get_id(SiteId site, std::uint32_t plane) const {
     return site * stride_ + plane + 1;
   }
+  // In the plane of `other`, or in all if that spans them.
+  [[nodiscard]] ComponentId get_id_like(SiteId site, ComponentId other) const {
+    return site * stride_ + other % stride_;
+  }
   [[nodiscard]] bool spans_planes(ComponentId id) const { return id % stride_ == 0; }
   [[nodiscard]] PlaneMask get_planes(ComponentId id) const {
     return spans_planes(id) ? ~PlaneMask{0} : PlaneMask{1} << (id % stride_ - 1);
@@ -163,6 +167,14 @@ class ComponentIndex {
         visit(get_id(site), sides);
       }
     });
+  }
+
+  // The sides of `route` in `plane` that the component is on; 0 if it is not on the route.
+  [[nodiscard]] SideMask find_sides(ComponentId id, const Route& route, std::uint32_t plane) const {
+    SideMask result = 0;
+    visit_components(route, plane,
+                     [&](ComponentId other, SideMask sides) { result |= other == id ? sides : 0; });
+    return result;
   }
 
  private:

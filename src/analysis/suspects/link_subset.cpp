@@ -1,8 +1,11 @@
 #include "analysis/suspects/link_subset.hpp"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <unordered_map>
 
+#include "analysis/suspects/model_search.hpp"
 #include "base/portable_math.hpp"
 
 namespace spray::suspects {
@@ -25,13 +28,102 @@ double compute_score(std::size_t count, double expected_count, double shape) {
   return score;
 }
 
+double compute_log_binomial(std::size_t count, std::size_t chosen_count) {
+  double sum = 0.0;
+  for (std::size_t index = 0; index < chosen_count; ++index) {
+    sum += compute_log(static_cast<double>(count - index) / static_cast<double>(index + 1));
+  }
+  return sum;
+}
+
 }  // namespace
+
+std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
+                                                 std::span<const Hypothesis> hypotheses) {
+  constexpr std::size_t kMaxStartCount = 16;
+  constexpr double kMaxStrayShare = 0.1;  // Of the events that the spine's rate would give a pair.
+  const ComponentIndex& components = table.get_components();
+  const Hypothesis& hypothesis = get_largest_hypothesis(hypotheses);
+  const ComponentId component = hypothesis.population.component;
+  if (components.get_component(component).target != FaultTarget::kSpine) {
+    return std::nullopt;
+  }
+  using LinkPair = std::pair<SiteId, SiteId>;
+  const auto get_pair = [&](const Route& route) -> LinkPair {
+    const ComponentIndex::RouteLinks links = components.list_links(route);
+    return std::minmax(links[1], links[2]);
+  };
+  struct PairCounts {
+    double events = 0.0;
+    double unaffected = 0.0;
+  };
+  std::map<LinkPair, PairCounts> pairs;
+  for (const EventId id : list_events(hypotheses)) {
+    ++pairs[get_pair(table.get_events()[id].route)].events;
+  }
+  for (const Route& route : table.list_unaffected_routes(
+           hypothesis.population, hypothesis.intervals.front().begin + table.get_flight_time(),
+           hypothesis.intervals.back().end - table.get_flight_time())) {
+    ++pairs[get_pair(route)].unaffected;
+  }
+  std::set<LinkPair> affected_pairs;
+  std::map<SiteId, double> link_counts;  // Of the unaffected packets of the other pairs.
+  for (const auto& [pair, counts] : pairs) {
+    if (counts.events > kMaxStrayShare * hypothesis.probability * counts.unaffected) {
+      affected_pairs.insert(pair);
+    } else {
+      link_counts[pair.first] += counts.unaffected;
+      link_counts[pair.second] += counts.unaffected;
+    }
+  }
+  std::vector<SiteId> links = components.list_inner_links(components.get_site(component));
+  std::ranges::stable_sort(links, std::greater{}, [&](SiteId link) { return link_counts[link]; });
+
+  // Greedy independent sets of the affected pairs. The prior is uniform over the sets of one size.
+  // Each pair that complete logs show to have had no packet is such a set, and their priors add up.
+  const std::size_t untested_count =
+      table.is_sampled() ? 0 : links.size() * (links.size() - 1) / 2 - pairs.size();
+  const bool has_untested_pairs =
+      untested_count > 0 && compute_log(static_cast<double>(untested_count)) >
+                                compute_log_binomial(links.size(), 2) - kConfirmationMargin;
+  double best_score = has_untested_pairs ? -HUGE_VAL : -kConfirmationMargin;
+  std::set<SiteId> best_links;
+  for (const SiteId first : std::span(links).first(std::min(links.size(), kMaxStartCount))) {
+    std::set healthy_links{first};
+    for (const SiteId link : links) {
+      if (std::ranges::none_of(healthy_links, [&](SiteId other) {
+            return affected_pairs.contains(std::minmax(link, other));
+          })) {
+        healthy_links.insert(link);
+      }
+    }
+    double score = -compute_log_binomial(links.size(), healthy_links.size());
+    for (const auto& [pair, counts] : pairs) {
+      if (healthy_links.contains(pair.first) && healthy_links.contains(pair.second)) {
+        score -= counts.unaffected * compute_log(1 - hypothesis.probability);
+      }
+    }
+    if (healthy_links.size() > 1 && score > best_score) {
+      best_score = score;
+      best_links = std::move(healthy_links);
+    }
+  }
+  if (best_links.empty()) {
+    return std::nullopt;
+  }
+  std::vector<ComponentId> members;
+  for (const SiteId link : links) {
+    if (!best_links.contains(link)) {
+      members.push_back(components.get_id_like(link, component));
+    }
+  }
+  return CoveringLinks{std::move(members), best_score};
+}
 
 std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable& table,
                                                           std::span<const Hypothesis> hypotheses) {
   const ComponentIndex& components = table.get_components();
-  const Hypothesis& hypothesis = *std::ranges::max_element(
-      hypotheses, {}, [](const Hypothesis& entry) { return entry.events.size(); });
+  const Hypothesis& hypothesis = get_largest_hypothesis(hypotheses);
   const auto [component, signal, sides] = hypothesis.population;
   const SiteId site = components.get_site(component);
   if (components.is_link(site) || components.is_host(site) ||
@@ -39,11 +131,6 @@ std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable
        signal != Signal::kReportedLost)) {
     return std::nullopt;
   }
-  const auto get_link_id = [&](SiteId link) {
-    return components.spans_planes(component)
-               ? components.get_id(link)
-               : components.get_id(link, table.get_events()[hypothesis.events.front()].plane);
-  };
   std::unordered_map<SiteId, std::size_t> event_counts;
   for (const EventId id : hypothesis.events) {
     components.visit_sites(table.get_events()[id].route,
@@ -62,8 +149,8 @@ std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable
   double event_total = 0.0;
   double packet_total = 0.0;
   for (const SiteId link : links) {
-    const Exposure exposure =
-        table.compute_exposure({get_link_id(link), signal, kBothSides}, edges);
+    const Exposure exposure = table.compute_exposure(
+        {components.get_id_like(link, component), signal, kBothSides}, edges);
     auto packet_count = static_cast<double>(event_counts[link]);
     event_total += packet_count;
     for (std::size_t index = 0; index < edges.size(); index += 2) {
@@ -80,7 +167,8 @@ std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable
     score += compute_score(count, expected_count, kUniformShape) -
              compute_score(count, expected_count, kSubsetShape);
     if (count >= kMinMemberEventCount && static_cast<double>(count) > expected_count) {
-      excesses.emplace_back(expected_count - static_cast<double>(count), get_link_id(links[index]));
+      excesses.emplace_back(expected_count - static_cast<double>(count),
+                            components.get_id_like(links[index], component));
     }
   }
   const bool has_whole_nics =

@@ -14,4 +14,15 @@ namespace spray::suspects {
 std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable& table,
                                                           std::span<const Hypothesis> hypotheses);
 
+struct CoveringLinks {
+  std::vector<ComponentId> links;
+  double score;  // The log odds of their common failure against the spine's.
+};
+
+// A route crosses two links of a spine, so a part of its links can be on the routes of all its
+// events. Returns those links if they explain `hypotheses` about as well as the spine, or better.
+// That excludes all links but one, which no route can tell from the spine.
+std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
+                                                 std::span<const Hypothesis> hypotheses);
+
 }  // namespace spray::suspects

@@ -10,8 +10,8 @@ namespace {
 constexpr double kMinSurvival = 1 - kMaxProbability;
 // An interval with less than this share of a component's events explains none of them.
 constexpr double kMinEventShare = 0.25;
-constexpr double kMinPooledWeight = 64.0;
-constexpr double kMinPooledShare = 0.9;
+// A logged event has an exact exposure, and a reported one only an estimate.
+constexpr double kLoggedWeight = 16.0;
 // A port's own signal outweighs any count of events.
 constexpr double kPortWeight = 1e12;
 
@@ -33,6 +33,10 @@ BySignal<double> bound_survivals(const Scenario& scenario, const ObservationTabl
   survivals[signal] = survival * survival;
   if (cause != Cause::kFault) {
     return survivals;
+  }
+  // The transports report the same losses that the logs sample.
+  if (signal == Signal::kLost) {
+    survivals[Signal::kReportedCorrupt] = survivals[Signal::kReportedLost] = survivals[signal];
   }
   const bool is_lateness = signal == Signal::kLateData || signal == Signal::kLateControl ||
                            signal == Signal::kPortSlow || signal == Signal::kReportedLate;
@@ -69,12 +73,13 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
     const bool is_switch =
         components.get_depth(components.get_site(component)) < ComponentIndex::kLinkDepth &&
         !components.spans_planes(component);
-    finding.is_pooled = is_pooled(components.get_component(component));
-    const double event_weight = is_switch || finding.is_pooled ? 1 / kMinEventShare : 1.0;
+    const double event_weight =
+        is_switch || is_pooled(components.get_component(component)) ? 1 / kMinEventShare : 1.0;
     for (const Hypothesis& hypothesis : hypotheses) {
       const Cause cause = classify_cause(scenario, table, hypothesis);
+      const Signal signal = hypothesis.population.signal;
       Picoseconds duration{0};
-      if (hypothesis.population.signal == Signal::kPortSlow) {
+      if (signal == Signal::kPortSlow) {
         for (const EventId id : hypothesis.events) {
           duration = std::max(duration, table.get_events()[id].duration);
         }
@@ -84,7 +89,9 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
       if (cause == Cause::kFault) {
         finding.weight +=
             static_cast<double>(hypothesis.events.size()) *
-            (is_port_signal(hypothesis.population.signal) ? kPortWeight : event_weight);
+            (is_port_signal(signal)                              ? kPortWeight
+             : table.is_sampled() && !is_reported_signal(signal) ? kLoggedWeight * event_weight
+                                                                 : event_weight);
       }
     }
   }
@@ -92,18 +99,44 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
 
 bool ModelErrors::is_behind_pooled_faults(ComponentId component,
                                           std::span<const EventId> events) const {
-  const auto count = static_cast<double>(std::ranges::count_if(events, [&](EventId id) {
+  const ComponentIndex& components = table_.get_components();
+  if (components.spans_planes(component) ||
+      components.get_site(component) == ComponentIndex::kFabricSite) {
+    return false;
+  }
+  // By pooled component: its events that are those of `component`, and those off its routes.
+  struct Counts {
+    double shared = 0.0;
+    double other = 0.0;
+  };
+  std::map<ComponentId, Counts> pools;
+  const auto visit_pools = [&](const Event& event, auto visit) {
+    components.visit_components(event.route, event.plane, [&](ComponentId id, SideMask /*sides*/) {
+      if (!components.spans_planes(id) && is_pooled(components.get_component(id))) {
+        visit(pools[id]);
+      }
+    });
+  };
+  BySignal<bool> has_signal{};
+  for (const EventId id : events) {
     const Event& event = table_.get_events()[id];
-    bool has_fault = false;
-    table_.get_components().visit_components(
-        event.route, event.plane, [&](ComponentId other, SideMask /*sides*/) {
-          const auto entry = findings_.find(other);
-          has_fault |= other != component && entry != findings_.end() && entry->second.is_pooled &&
-                       entry->second.weight >= kMinPooledWeight;
-        });
-    return has_fault && !is_port_signal(event.signal);
-  }));
-  return count >= kMinPooledShare * static_cast<double>(events.size());
+    has_signal[event.signal] = true;
+    visit_pools(event, [](Counts& counts) { ++counts.shared; });
+  }
+  if (pools.empty() || has_signal[Signal::kPortDown] || has_signal[Signal::kPortSlow]) {
+    return false;
+  }
+  for (const Event& event : table_.get_events()) {
+    if (has_signal[event.signal] && event.signal < Signal::kReportedLost &&
+        components.find_sides(component, event.route, event.plane) == 0) {
+      visit_pools(event, [](Counts& counts) { ++counts.other; });
+    }
+  }
+  const auto count = static_cast<double>(events.size());
+  return std::ranges::any_of(pools, [&](const auto& entry) {
+    return entry.second.shared >= kMinCoveredShare * count &&
+           entry.second.other >= kMinEventShare * count;
+  });
 }
 
 double ModelErrors::bound_survival(ComponentId component, EventId id) const {

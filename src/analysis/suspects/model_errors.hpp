@@ -19,8 +19,9 @@ class ModelErrors {
   // event.
   [[nodiscard]] double bound_survival(ComponentId component, EventId id) const;
 
-  // Whether nearly all `events` are on routes through other faults among the links that entropy
-  // labels select. Some senders can keep meeting those while all others avoid them.
+  // Whether nearly all `events` cross a set of links among which entropy labels select, and that
+  // set has such events on other routes too. Some senders can keep meeting its faulty link while
+  // all others avoid it, so their rates are no evidence for `component`.
   [[nodiscard]] bool is_behind_pooled_faults(ComponentId component,
                                              std::span<const EventId> events) const;
 
@@ -33,7 +34,6 @@ class ModelErrors {
   };
   struct Finding {
     double weight = 0.0;  // Its events, or more if it is certain for other reasons.
-    bool is_pooled = false;
     std::vector<Influence> influences;
   };
 

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <unordered_map>
 
+#include "analysis/suspects/link_subset.hpp"
 #include "base/portable_math.hpp"
 
 namespace spray::suspects {
@@ -15,7 +16,7 @@ namespace {
 constexpr double kMinImprovement = 0.5;
 constexpr int kMaxRoundCount = 3;
 constexpr std::size_t kMinPortCount = 4;
-constexpr double kMinCoveredShare = 0.9;
+constexpr std::ptrdiff_t kMinRestartEndpointCount = 2;
 constexpr std::size_t kMinorIntervalRatio = 3;
 constexpr double kMaxMisfit = 0.7;  // For each event.
 // A parent that alone loses more for each event cannot replace its children.
@@ -92,6 +93,11 @@ std::vector<EventId> list_events(std::span<const Hypothesis> hypotheses) {
   return events;
 }
 
+const Hypothesis& get_largest_hypothesis(std::span<const Hypothesis> hypotheses) {
+  return *std::ranges::max_element(hypotheses, {},
+                                   [](const Hypothesis& entry) { return entry.events.size(); });
+}
+
 ModelSearch::ModelSearch(const ObservationTable& table) : table_(table), likelihood_(table) {
   std::vector<EventId> events(table.get_events().size());
   std::iota(events.begin(), events.end(), 0);
@@ -106,7 +112,9 @@ ModelSearch::ModelSearch(const ObservationTable& table) : table_(table), likelih
                      (extend_known_links(component) || replace_component(component));
     }
     has_changed |= merge_components();
+    has_changed |= round == 0 && restart_from_switches(events);
   }
+  split_spines();
 }
 
 std::vector<ComponentId> ModelSearch::list_rival_parents(ComponentId component) const {
@@ -216,6 +224,49 @@ ModelSearch::Alternatives ModelSearch::release_minor_intervals(
   return result;
 }
 
+void ModelSearch::split_spines() {
+  const auto keys = std::views::keys(model_);
+  for (const ComponentId component : std::vector(keys.begin(), keys.end())) {
+    const std::optional<CoveringLinks> cover = find_covering_links(table_, model_.at(component));
+    // A link that is lossy for only some connections, as with entropy labels, also leaves a pair
+    // without events.
+    if (!cover || cover->score < kConfirmationMargin ||
+        table_.get_components().get_component(component).spine == Component::kAny ||
+        table_.get_components().spans_planes(component)) {
+      continue;
+    }
+    Model removed;
+    remove_component(component, removed);
+    add_model(explain_events(list_events(removed[component]), {[&](ComponentId id) {
+                               return std::ranges::count(cover->links, id) != 0;
+                             }})
+                  .model);
+  }
+}
+
+bool ModelSearch::restart_from_switches(std::span<const EventId> events) {
+  const ComponentIndex& components = table_.get_components();
+  const auto keys = std::views::keys(model_);
+  const std::vector old_components(keys.begin(), keys.end());
+  if (std::ranges::count_if(old_components, [&](ComponentId id) {
+        return components.spans_planes(id) && components.is_endpoint(components.get_site(id));
+      }) < kMinRestartEndpointCount) {
+    return false;
+  }
+  Model old_model;
+  double gain = 0.0;
+  for (const ComponentId component : old_components) {
+    gain -= remove_component(component, old_model);
+  }
+  Alternatives switches = explain_events(events, {[&](ComponentId id) {
+                                           return !components.spans_planes(id) &&
+                                                  !components.is_endpoint(components.get_site(id));
+                                         }});
+  const bool is_better = gain + switches.gain > 0;
+  add_model(std::move(is_better ? switches.model : old_model));
+  return is_better;
+}
+
 bool ModelSearch::extend_known_links(ComponentId component) {
   const ComponentIndex& components = table_.get_components();
   const std::vector<EventId> events = list_events(model_.at(component));
@@ -294,11 +345,8 @@ void ModelSearch::add_peer_links(ComponentId parent, std::vector<ComponentId>& c
     return;
   }
   const auto is_on_parent = [&](EventId id) {
-    bool has_parent = false;
-    components.visit_components(
-        table_.get_events()[id].route, table_.get_events()[id].plane,
-        [&](ComponentId other, SideMask /*sides*/) { has_parent |= other == parent; });
-    return has_parent;
+    const Event& event = table_.get_events()[id];
+    return components.find_sides(parent, event.route, event.plane) != 0;
   };
   for (const auto& [other, hypotheses] : model_) {
     if (components.is_link(components.get_site(other)) &&
@@ -361,12 +409,10 @@ Likelihood::Fit ModelSearch::fit_component(ComponentId component, std::span<cons
   std::vector<ComponentEvent> component_events;
   for (const EventId id : events) {
     const Event& event = table_.get_events()[id];
-    table_.get_components().visit_components(event.route, event.plane,
-                                             [&](ComponentId other, SideMask sides) {
-                                               if (other == component) {
-                                                 component_events.push_back({id, sides});
-                                               }
-                                             });
+    if (const SideMask sides =
+            table_.get_components().find_sides(component, event.route, event.plane)) {
+      component_events.push_back({id, sides});
+    }
   }
   return likelihood_.fit_component(component, component_events, /*extends_fault=*/false);
 }

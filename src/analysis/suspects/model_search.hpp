@@ -14,12 +14,16 @@ namespace spray::suspects {
 
 // A confirmed suspect has a score that is this much above that of any explanation without it.
 inline constexpr double kConfirmationMargin = 4.0;
+// Components cover a set of events if this share is on their routes.
+inline constexpr double kMinCoveredShare = 0.9;
 
 // Hypotheses, by their component.
 using Model = std::map<ComponentId, std::vector<Hypothesis>>;
 
 // Of all `hypotheses`, ascending.
 std::vector<EventId> list_events(std::span<const Hypothesis> hypotheses);
+// The one with the most events. Requires at least one.
+const Hypothesis& get_largest_hypothesis(std::span<const Hypothesis> hypotheses);
 
 // Some events on the routes of one component.
 struct ComponentEvents {
@@ -90,9 +94,15 @@ class ModelSearch {
   // The component, once no wider ones have taken what they can of its intervals with few events.
   [[nodiscard]] Alternatives release_minor_intervals(ComponentId component,
                                                      std::span<const Hypothesis> hypotheses);
+  // Replaces each spine whose other links are shown to work by the links that cover its events.
+  // Their score alone would not, since each pays for its own choice and intervals.
+  void split_spines();
   // These return whether they changed the model's components.
   // Replaces the component by the best explanation of its events, with it or without.
   bool replace_component(ComponentId component);
+  // A NIC has the events of several planes' switches, so greedy addition can select NICs one after
+  // another for those. Replaces the model by one without endpoints, if that has a higher score.
+  bool restart_from_switches(std::span<const EventId> events);
   // Removes the component if the links and hosts of the model, refitted, explain its events better.
   bool extend_known_links(ComponentId component);
   // Replaces each set of components by one that contains them, if that raises the score.

@@ -271,6 +271,23 @@ Exposure ObservationTable::compute_inner_exposure(const Population& population,
   return exposure;
 }
 
+std::vector<Route> ObservationTable::list_unaffected_routes(const Population& population,
+                                                            Picoseconds begin,
+                                                            Picoseconds end) const {
+  const SiteId site = components_.get_site(population.component);
+  std::vector<Route> routes;
+  for (std::uint32_t index = site_offsets_[site]; index < site_offsets_[site + 1]; ++index) {
+    const LoggedStripe& stripe = log_.stripes[site_entries_[index].stripe_index];
+    if (stripe.time >= begin && stripe.time <= end) {
+      routes.insert(routes.end(),
+                    std::popcount(stripe.unaffected[population.signal] &
+                                  components_.get_planes(population.component)),
+                    stripe.route);
+    }
+  }
+  return routes;
+}
+
 Picoseconds ObservationTable::get_flight_time() const {
   const FabricConfig& fabric = scenario_.fabric;
   return (fabric.get_unloaded_round_trip() +

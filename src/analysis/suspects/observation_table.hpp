@@ -39,6 +39,8 @@ class ObservationTable {
   [[nodiscard]] double get_excused_count(Signal signal) const {
     return log_.excused_counts[signal];
   }
+  // Sent data stripes for each logged one.
+  [[nodiscard]] double get_logging_period() const { return log_.periods.data; }
   [[nodiscard]] bool is_sampled() const { return log_.periods.data > 1; }
   // Whether the exposures of `signal` are estimated, and not counted.
   [[nodiscard]] bool is_estimated(Signal signal) const {
@@ -53,6 +55,10 @@ class ObservationTable {
   // event.
   [[nodiscard]] Exposure compute_inner_exposure(const Population& population,
                                                 std::span<const EventId> events) const;
+  // The route of each logged packet of the population that left in [`begin`, `end`] and shows the
+  // absence of its signal.
+  [[nodiscard]] std::vector<Route> list_unaffected_routes(const Population& population,
+                                                          Picoseconds begin, Picoseconds end) const;
   [[nodiscard]] Picoseconds get_flight_time() const;
   // The packets that the population would have had in the two round trips before the event, if no
   // sender had avoided it.

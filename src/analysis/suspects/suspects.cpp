@@ -27,6 +27,8 @@ constexpr double kMemberBonus = 4.0;
 constexpr double kLinkCost = 12.0;
 constexpr double kMaxSmallPartShare = 0.3;
 constexpr std::size_t kMaxRivalCount = 32;
+constexpr std::size_t kMaxSharedRivalCount = 2;
+constexpr double kMaxRateRatio = 4.0;  // Between the routes of one fault.
 
 // Another explanation of a component's events.
 struct Rival {
@@ -63,6 +65,7 @@ class SuspectFinder {
       assess_model_component(component, hypotheses);
     }
     discount_known_rivals();
+    add_rivals_of_larger_suspects();
     remove_explained_candidates();
     std::vector<Suspect> suspects;
     for (const Assessment& assessment : assessments_) {
@@ -165,9 +168,12 @@ class SuspectFinder {
       if (components_.is_covered(component, rivals)) {
         continue;
       }
-      assessment.rivals.push_back(
-          {min_gain - alternatives.gain - compute_split_cost(component, alternatives.model),
-           rivals});
+      const bool is_single = std::ranges::count_if(rivals, [&](ComponentId rival) {
+                               return !search_.get_model().contains(rival);
+                             }) == 1;
+      assessment.rivals.push_back({(is_single ? min_single_gain : min_gain) - alternatives.gain -
+                                       compute_split_cost(component, alternatives.model),
+                                   rivals});
     }
     return assessment;
   }
@@ -214,13 +220,17 @@ class SuspectFinder {
     }
     Assessment assessment =
         assess_component(component, std::move(faults), search_.compute_component_cost(component));
-    assessment.is_certain = is_certain && !errors_.is_behind_pooled_faults(
-                                              component, list_events(assessment.hypotheses));
+    assessment.is_certain =
+        is_certain && !is_absent_from_logs(table_, assessment.hypotheses) &&
+        !errors_.is_behind_pooled_faults(component, list_events(assessment.hypotheses));
     for (const ComponentId parent : search_.list_rival_parents(component)) {
       assessment.rivals.push_back({0.0, {parent}});
     }
     if (auto links = find_lossy_subset(table_, assessment.hypotheses)) {
       assessment.rivals.push_back({0.0, std::move(*links)});
+    }
+    if (auto cover = find_covering_links(table_, assessment.hypotheses)) {
+      assessment.rivals.push_back({0.0, std::move(cover->links)});
     }
     if (assessment.is_confirmed() && components_.is_switch_set(component)) {
       assess_members(assessment);
@@ -237,9 +247,12 @@ class SuspectFinder {
     std::set<ComponentId> known_links;
     for (const Assessment& assessment : assessments_) {
       for (const Rival& rival : assessment.rivals) {
-        if (rival.deficit <= 0 && rival.components.size() == 1 &&
-            components_.is_link(components_.get_site(rival.components.front()))) {
-          known_links.insert(rival.components.front());
+        for (const ComponentId component : rival.components) {
+          if (rival.deficit <= 0 && rival.components.size() <= kMaxSharedRivalCount &&
+              components_.is_link(components_.get_site(component)) &&
+              !search_.get_model().contains(component)) {
+            known_links.insert(component);
+          }
         }
       }
     }
@@ -249,6 +262,49 @@ class SuspectFinder {
         for (const ComponentId component : rival.components) {
           rival.deficit -= is_confirmed && known_links.contains(component) ? kLinkCost : 0.0;
         }
+      }
+    }
+  }
+
+  // The candidates for a larger fault can have caused the events of a suspect too.
+  void add_rivals_of_larger_suspects() {
+    std::multimap<ComponentId, const Hypothesis*> alternatives;  // By the rival that can have it.
+    for (const Assessment& assessment : assessments_) {
+      for (const Rival& rival : assessment.rivals) {
+        if (rival.deficit <= 0 && rival.components.size() == 1) {
+          alternatives.emplace(rival.components.front(),
+                               &get_largest_hypothesis(assessment.hypotheses));
+        }
+      }
+    }
+    const Picoseconds blur_time = table_.get_flight_time();
+    for (Assessment& assessment : assessments_) {
+      if (!assessment.is_confirmed()) {
+        continue;
+      }
+      const Hypothesis& own = get_largest_hypothesis(assessment.hypotheses);
+      const std::vector<EventId> events = list_events(assessment.hypotheses);
+      std::set<ComponentId> rivals;
+      const auto count = std::ranges::count_if(events, [&](EventId id) {
+        const Event& event = table_.get_events()[id];
+        bool is_covered = false;
+        components_.visit_components(event.route, event.plane, [&](ComponentId rival, SideMask) {
+          const auto [begin, end] = alternatives.equal_range(rival);
+          for (const auto& [key, other] : std::ranges::subrange(begin, end)) {
+            if (rival != assessment.component && other->population.signal == event.signal &&
+                other->events.size() > events.size() &&
+                kMaxRateRatio * other->probability >= own.probability &&
+                event.time + blur_time >= other->intervals.front().begin &&
+                event.time - blur_time <= other->intervals.back().end) {
+              is_covered = true;
+              rivals.insert(rival);
+            }
+          }
+        });
+        return is_covered;
+      });
+      if (static_cast<double>(count) >= kMinCoveredShare * static_cast<double>(events.size())) {
+        assessment.rivals.push_back({0.0, {rivals.begin(), rivals.end()}});
       }
     }
   }

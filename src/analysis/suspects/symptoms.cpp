@@ -192,11 +192,13 @@ std::size_t count_component_outages(const Scenario& scenario, const ObservationT
 double compute_uncounted_share(const ComponentIndex& components, ComponentId component,
                                const Event& event) {
   const FaultTarget target = components.get_component(component).target;
-  double share = target == FaultTarget::kPlane || target == FaultTarget::kSpine ? 0.5 : 0.0;
-  components.visit_components(event.route, event.plane, [&](ComponentId other, SideMask sides) {
-    share = other == component && sides == kDestinationSide ? 1.0 : share;
-  });
-  return event.is_corrupt ? 0.0 : share;
+  if (event.is_corrupt) {
+    return 0.0;
+  }
+  if (components.find_sides(component, event.route, event.plane) == kDestinationSide) {
+    return 1.0;
+  }
+  return target == FaultTarget::kPlane || target == FaultTarget::kSpine ? 0.5 : 0.0;
 }
 
 // Of the ports of one NIC on the component.
@@ -265,6 +267,19 @@ Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
     return Cause::kFault;
   }
   return load <= kMaxDoubtfulLoad ? Cause::kUndecided : Cause::kCongestion;
+}
+
+bool is_absent_from_logs(const ObservationTable& table, std::span<const Hypothesis> hypotheses) {
+  constexpr double kMinExpectedEventCount = 12.0;
+  double loss_count = 0.0;
+  for (const Hypothesis& hypothesis : hypotheses) {
+    const Signal signal = hypothesis.population.signal;
+    if (!is_reported_signal(signal)) {
+      return false;
+    }
+    loss_count += signal == Signal::kReportedLate ? 0.0 : sum_counts(table, hypothesis.events);
+  }
+  return loss_count >= kMinExpectedEventCount * table.get_logging_period();
 }
 
 std::size_t count_outages(const Scenario& scenario, const ObservationTable& table,

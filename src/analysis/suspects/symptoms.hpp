@@ -17,6 +17,10 @@ enum class Cause : std::uint8_t {
 Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
                      const Hypothesis& hypothesis);
 
+// Whether `hypotheses`, which are those of one component, have only reported events, and so many
+// losses that the logs would have some.
+bool is_absent_from_logs(const ObservationTable& table, std::span<const Hypothesis> hypotheses);
+
 // How often the hypothesis has its component lose every packet.
 std::size_t count_outages(const Scenario& scenario, const ObservationTable& table,
                           const Hypothesis& hypothesis);
