@@ -21,38 +21,6 @@ Picoseconds scale_time(Picoseconds time, Picoseconds numerator, Picoseconds deno
                                                numerator.count() / denominator.count())};
 }
 
-Picoseconds subtract_time(Picoseconds time, Picoseconds earlier_time) {
-  return std::max(add_saturating(time, -earlier_time), Picoseconds{0});
-}
-
-// Serves `demands`, which are in time order, `delay` late. Returns the completion of each.
-std::vector<Picoseconds> serve_demands(ResourceTimeline& timeline, std::span<const Demand> demands,
-                                       Picoseconds delay) {
-  std::vector<Picoseconds> completions;
-  Picoseconds idle_time{0};
-  for (Demand demand : demands) {
-    demand.start = std::max(add_saturating(demand.start, delay), idle_time);
-    idle_time = timeline.compute_finish_time(demand);
-    completions.push_back(timeline.compute_bound(demand).completion);
-  }
-  return completions;
-}
-
-// Another write may wait for any demand of a segment, so its latest one delays the next segment.
-Picoseconds compute_chain_delay(ResourceTimeline& timeline, ResourceTimeline& fault_free_timeline,
-                                std::span<const std::vector<Demand>> segments) {
-  Picoseconds delay{0};
-  for (const std::vector<Demand>& demands : segments) {
-    const std::vector<Picoseconds> ends = serve_demands(timeline, demands, delay);
-    const std::vector<Picoseconds> fault_free_ends =
-        serve_demands(fault_free_timeline, demands, {});
-    for (std::size_t index = 0; index < demands.size(); ++index) {
-      delay = std::max(delay, subtract_time(ends[index], fault_free_ends[index]));
-    }
-  }
-  return delay;
-}
-
 // Divides the delay by all `faults` in proportion to what each adds alone, and passes each positive
 // part to `handle_delay`.
 void divide_delay(const FaultList& faults,
@@ -93,6 +61,34 @@ FaultList select_covering_faults(const Topology& topology, const StepFaults& sch
   return faults;
 }
 
+void record_fault_delays(const LeafContext& context, const StepFaults& schedule,
+                         const ResourceLoad& load, FaultDelayTable& delays) {
+  const FaultList faults = select_covering_faults(*context.topology, schedule, load.resource);
+  const auto get_delays = [&](const Fault& fault) -> FaultDelays& {
+    return delays[static_cast<std::uint32_t>(&fault - context.scenario->faults.data())];
+  };
+  const auto make_schedule = [&](FaultList subset) {
+    return StepFaults{std::move(subset), schedule.step_start, schedule.horizon};
+  };
+  divide_delay(
+      faults,
+      [&](FaultList subset) {
+        return load.compute_delay(*context.scenario, *context.topology,
+                                  make_schedule(std::move(subset)));
+      },
+      [&](const Fault& fault, ResourceDelay delay) {
+        delay.fault_free_end = load.fault_free_end;
+        get_delays(fault).bounded.merge(delay);
+      });
+  divide_delay(
+      faults,
+      [&](FaultList subset) {
+        return load.compute_chain_delay(*context.scenario, *context.topology,
+                                        make_schedule(std::move(subset)));
+      },
+      [&](const Fault& fault, ResourceDelay delay) { get_delays(fault).awaited.merge(delay); });
+}
+
 }  // namespace
 
 void ResourceDelay::merge(const ResourceDelay& other) {
@@ -106,69 +102,16 @@ void ResourceDelay::merge(const ResourceDelay& other) {
   }
 }
 
-void FaultDelayRecorder::add_segment(NicId nic, std::uint32_t traffic_block,
-                                     std::span<const Demand> demands) {
-  const workload::TrafficPlan& plan = *context_.plan;
-  if (!plan.is_in_dependency_chain(traffic_block) ||
-      select_covering_faults(*context_.topology, *schedule_, {ResourceKind::kNicOutbound, nic})
-          .empty()) {
-    return;
-  }
-  std::vector<Demand>& segment = chain_.emplace_back(demands.begin(), demands.end());
-  std::ranges::stable_sort(segment, {}, &Demand::start);
-  if (plan.get_config(traffic_block).round_count > 1) {
-    // The release times of later rounds are loose bounds, so they are spread over the ring's time.
-    const workload::PlannedWrite write = plan.get_outgoing_write(
-        bounds_->get_step(), nic, plan.get_segment(nic, traffic_block).outgoing_begin);
-    const Picoseconds start = bounds_->get_release_time(write);
-    const Picoseconds interval =
-        (bounds_->follow_ring(write, start).times.delivery - start) / std::ssize(segment);
-    for (std::int64_t index = 0; Demand & demand : segment) {
-      demand.start = std::max(demand.start, start + index++ * interval);
-    }
-  }
-}
-
-void FaultDelayRecorder::add_resource(Resource resource, std::span<const Demand> periods) {
-  std::vector<std::vector<Demand>> chain = std::exchange(chain_, {});
-  const FaultList faults = select_covering_faults(*context_.topology, *schedule_, resource);
-  if (faults.empty() || periods.empty()) {
-    return;
-  }
-  const auto get_delays = [&](const Fault& fault) -> FaultDelays& {
-    return (*delays_)[static_cast<std::uint32_t>(&fault - context_.scenario->faults.data())];
-  };
-  StepFaults selection{{}, schedule_->step_start, schedule_->horizon};
-  const auto make_timeline = [&](FaultList selected_faults) {
-    selection.faults = std::move(selected_faults);
-    return ResourceTimeline(*context_.scenario, *context_.topology, selection, resource);
-  };
-  const auto compute_end = [&](ResourceTimeline timeline) {
-    std::vector<Demand> demands(periods.begin(), periods.end());
-    return timeline.compute_bound(demands).completion;
-  };
-  const Picoseconds fault_free_end = compute_end(bounds_->make_timeline(resource));
-  divide_delay(
-      faults,
-      [&](FaultList subset) {
-        return subtract_time(compute_end(make_timeline(std::move(subset))), fault_free_end);
-      },
-      [&](const Fault& fault, ResourceDelay delay) {
-        delay.fault_free_end = fault_free_end;
-        get_delays(fault).bounded.merge(delay);
-      });
-  if (chain.empty()) {
-    return;
-  }
-  std::ranges::stable_sort(chain, {}, [](const auto& segment) { return segment.front().start; });
-  ResourceTimeline fault_free_timeline = bounds_->make_timeline(resource);
-  divide_delay(
-      faults,
-      [&](FaultList subset) {
-        ResourceTimeline timeline = make_timeline(std::move(subset));
-        return compute_chain_delay(timeline, fault_free_timeline, chain);
-      },
-      [&](const Fault& fault, ResourceDelay delay) { get_delays(fault).awaited.merge(delay); });
+ResourceLoadBuilder make_fault_delay_recorder(const LeafContext& context,
+                                              const StepBounds& fault_free_bounds,
+                                              const StepFaults& schedule, FaultDelayTable& delays) {
+  return {fault_free_bounds,
+          [context, &schedule](Resource resource) {
+            return !select_covering_faults(*context.topology, schedule, resource).empty();
+          },
+          [context, &schedule, &delays](const ResourceLoad& load) {
+            record_fault_delays(context, schedule, load, delays);
+          }};
 }
 
 // The step's exact bound fixes the scale: the faults of the most delayed resource get all of its

@@ -58,11 +58,8 @@ class LeafCalculator {
         direction_(direction),
         is_outgoing_(direction == EdgeDirection::kOutgoing) {}
 
-  // From now on merges into `delays` what `faults` add to the bound of each resource. Both must
-  // outlive the calculator.
-  void measure_faults(const StepFaults& faults, FaultDelayTable& delays) {
-    fault_recorder_ = std::make_unique<FaultDelayRecorder>(context_, *bounds_, faults, delays);
-  }
+  // From now on passes the demands of each resource to `builder`. Requires bounds without faults.
+  void set_load_builder(ResourceLoadBuilder builder) { load_builder_ = std::move(builder); }
 
   // Takes the `writes` of `nic` in one block. Requires at least one.
   void add_segment(NicId nic, std::span<const PlannedWrite> writes, Picoseconds min_start) {
@@ -70,8 +67,8 @@ class LeafCalculator {
     const TrafficBlock& config = context_.plan->get_config(traffic_block);
     Block& block = blocks_[traffic_block];
     make_demands(*bounds_, direction_, writes, min_start, demands_);
-    if (fault_recorder_) {
-      fault_recorder_->add_segment(nic, traffic_block, demands_);
+    if (load_builder_) {
+      load_builder_->add_segment(nic, traffic_block, demands_);
     }
     IdealBound bound;
     if (is_outgoing_ && config.round_count > 1) {
@@ -114,8 +111,8 @@ class LeafCalculator {
     if (segment_count_ > 1) {
       add_nic_bounds(nic, transfers_, port_demands_, Picoseconds{0}, shared_bound_);
     }
-    if (fault_recorder_) {
-      fault_recorder_->add_resource(get_ports(nic), port_demands_);
+    if (load_builder_) {
+      load_builder_->add_resource(get_ports(nic), port_demands_);
     }
     discard_nic();
   }
@@ -137,8 +134,8 @@ class LeafCalculator {
       demands_.insert(demands_.end(), block.fabric_demands.begin(), block.fabric_demands.end());
     }
     shared_bound_.merge(compute_bound(links, demands_));
-    if (fault_recorder_) {
-      fault_recorder_->add_resource(links, demands_);
+    if (load_builder_) {
+      load_builder_->add_resource(links, demands_);
     }
   }
 
@@ -296,7 +293,7 @@ class LeafCalculator {
   std::map<std::uint32_t, Block> blocks_;
   IdealBound shared_bound_;
   std::vector<Demand> demands_;  // Of the current segment.
-  std::unique_ptr<FaultDelayRecorder> fault_recorder_;
+  std::optional<ResourceLoadBuilder> load_builder_;
   // Of the current NIC.
   std::uint32_t segment_count_ = 0;
   std::vector<Transfer> transfers_;
@@ -337,7 +334,8 @@ IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBound
     LeafCalculator faulty(context, faulty_bounds, direction);
     LeafCalculator measured(context, faulty_bounds, direction);  // From `first_posts` on.
     if (has_faults) {
-      fault_free.measure_faults(faulty_bounds.get_faults(), result.fault_delays);
+      fault_free.set_load_builder(make_fault_delay_recorder(
+          context, bounds.fault_free, faulty_bounds.get_faults(), result.fault_delays));
     }
     for (const NicId nic : context.get_nics()) {
       for (const workload::TrafficPlan::Segment& segment : context.plan->get_segments(nic)) {
@@ -373,6 +371,28 @@ IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBound
   result.with_faults = select_bound(faulty_bound.block, faulty_bound.shared);
   result.with_faults.merge(result.fault_free);
   return result;
+}
+
+Picoseconds compute_leaf_loads(const LeafContext& context, const StepBounds& bounds,
+                               const std::function<void(ResourceLoad)>& handle_load) {
+  StepBound bound;
+  std::vector<PlannedWrite> writes;
+  for (const EdgeDirection direction : {EdgeDirection::kOutgoing, EdgeDirection::kIncoming}) {
+    LeafCalculator calculator(context, bounds, direction);
+    calculator.set_load_builder({bounds, [](Resource /*resource*/) { return true; }, handle_load});
+    for (const NicId nic : context.get_nics()) {
+      for (const workload::TrafficPlan::Segment& segment : context.plan->get_segments(nic)) {
+        context.plan->list_writes(bounds.get_step(), segment, direction, writes);
+        if (!writes.empty()) {
+          calculator.add_segment(nic, writes, Picoseconds{0});
+        }
+      }
+      calculator.finish_nic(nic);
+    }
+    calculator.finish_leaf();
+    calculator.merge_step_bound(bound);
+  }
+  return select_bound(bound.block, bound.shared).duration;
 }
 
 std::vector<BusyPeriod> list_busy_periods(const LeafContext& context, const StepInterval& interval,

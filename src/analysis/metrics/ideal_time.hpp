@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "analysis/metrics/leaf_context.hpp"
+#include "analysis/metrics/resource_load.hpp"
 #include "analysis/metrics/result_chunk.hpp"
 #include "analysis/metrics/step_bounds.hpp"
 #include "analysis/verdicts/outgoing_sizes.hpp"
@@ -79,6 +80,11 @@ struct IdealBounds {
 // leaves. `first_posts` affects only the bounds of the blocks.
 IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBounds& bounds,
                                const FirstPostTable& first_posts = {});
+
+// The same bound for PropagatedBounds::fault_free alone. Passes the load of each of the leaf's
+// resources to `handle_load`.
+Picoseconds compute_leaf_loads(const LeafContext& context, const StepBounds& bounds,
+                               const std::function<void(ResourceLoad)>& handle_load);
 
 // A time in which a resource has bytes to carry.
 struct BusyPeriod {
