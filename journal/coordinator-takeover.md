@@ -35,6 +35,9 @@ so they get 2/3, rounded down: one alone counts for nothing, and a third of many
 **The late holder.** When `--expect-workers` have joined the run starts whatever they hold, because replacements with empty disks look like a first start. The union is the second defence:
 a record with an unknown fault restarts the run from time 0 whenever it arrives.
 
+**Finishing.** At first only injections needed a quorum, so in a lasting partition the old coordinator finished on its one worker of three, without the successor's fault. It now needs answers to a fresh revision from half.
+Requiring that of every run would stop one that has merely lost most of its machines, so it applies only if a worker lists a second address.
+
 ## Which run an empty directory continues
 
 State directories are shared, and a supervisor always passes `--resume`. Matching by scenario checksum alone would give a baseline run the faults of a neighbor with the same scenario.

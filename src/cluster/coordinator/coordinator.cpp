@@ -109,7 +109,7 @@ class Coordinator {
       if (client_service_) {
         serve_clients();
       }
-      while (!client_service_ && !directory_->is_finished()) {
+      while (!client_service_ && !(directory_->is_finished() && confirm_finish())) {
         process_event();
       }
       // Workers delete their images when they hear of success, so the results are saved first.
@@ -155,6 +155,36 @@ class Coordinator {
       }
       network_.post_task([this, plan, owners] { client_service_->start_epoch(plan, owners); });
     }
+  }
+
+  // Returns false if a worker has brought a fault, so that the run has restarted.
+  bool confirm_finish() {
+    if (!replication_) {
+      return true;
+    }
+    driver_->stop_epoch();
+    replication_->request_finishing_quorum();
+    const auto is_waiting = [this] {
+      return directory_->is_finished() && !replication_->has_finishing_quorum();
+    };
+    const std::string problem =
+        "fewer than half of the workers answer, and the others may follow a coordinator that has "
+        "further injected faults";
+    const Clock::time_point start_time = Clock::now();
+    for (bool has_logged = false; is_waiting(); run_tasks_while(is_waiting, kTickInterval)) {
+      const Clock::duration duration = Clock::now() - start_time;
+      if ((options_.interrupt_flag != nullptr && *options_.interrupt_flag) ||
+          duration >= std::max(options_.join_timeout, options_.worker_timeout)) {
+        throw RunError(problem +
+                       "; to finish without them, pass --resume with a lower "
+                       "--expect-workers");
+      }
+      if (duration >= options_.worker_timeout && !std::exchange(has_logged, true)) {
+        log_event(problem + "; waiting for --join-timeout");
+      }
+      replication_->handle_tick(Clock::now());
+    }
+    return directory_->is_finished();
   }
 
   void start_accepting_workers() {

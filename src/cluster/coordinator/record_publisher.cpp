@@ -15,6 +15,7 @@ void RecordPublisher::add_voter(const WorkerDescription& description, ChannelPoi
   storage_ids_.insert(description.storage_id);
   voter_count_ = std::max(voter_count_, static_cast<std::uint32_t>(voters_.size()));
   has_seen_other_machine_ |= is_on_other_machine;
+  may_have_successor_ |= description.coordinator_address_count > 1;
 }
 
 void RecordPublisher::publish_record(ReplicatedRecord& record) {
@@ -46,6 +47,12 @@ bool RecordPublisher::has_quorum(std::uint64_t revision) const {
   };
   return 2 * count_copies(revision) >= voter_count_ &&
          (!has_seen_other_machine_ || std::ranges::any_of(voters_, is_remote_copy));
+}
+
+bool RecordPublisher::has_half_of_replies(std::uint64_t revision) const {
+  const auto reply_count = std::ranges::count_if(
+      voters_, [=](const auto& entry) { return entry.second.answered_revision >= revision; });
+  return 2 * reply_count >= voter_count_;
 }
 
 std::string RecordPublisher::describe_copies(std::uint64_t revision) const {

@@ -37,6 +37,10 @@ class RecordPublisher {
   // Whether `revision` is on the disks of at least half of the voters, and of another machine if a
   // voter has run on one. Revision 0 asks whether the connected voters could achieve that.
   [[nodiscard]] bool has_quorum(std::uint64_t revision) const;
+  // Whether a voter can reach a coordinator at another address, even while this one runs.
+  [[nodiscard]] bool may_have_successor() const { return may_have_successor_; }
+  // Whether at least half of the voters have answered `revision`, and so followed no successor.
+  [[nodiscard]] bool has_half_of_replies(std::uint64_t revision) const;
   // Such as "1 of 3 workers".
   [[nodiscard]] std::string describe_copies(std::uint64_t revision) const;
   [[nodiscard]] bool has_all_replies(std::uint64_t revision) const;
@@ -51,6 +55,7 @@ class RecordPublisher {
   std::set<std::uint64_t> storage_ids_;          // Of every voter so far.
   std::uint32_t voter_count_ = 0;
   bool has_seen_other_machine_ = false;
+  bool may_have_successor_ = false;
   std::shared_ptr<const Bytes> message_;  // The last StoreRecord.
 };
 

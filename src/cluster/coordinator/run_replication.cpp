@@ -288,6 +288,17 @@ void RunReplication::send_due_confirmations(Clock::time_point now) {
   }
 }
 
+void RunReplication::request_finishing_quorum() {
+  if (record_ && takes_faults() && publisher_.may_have_successor()) {
+    publish_record();
+    finishing_revision_ = record_->version.revision;
+  }
+}
+
+bool RunReplication::has_finishing_quorum() const {
+  return !finishing_revision_ || publisher_.has_half_of_replies(*finishing_revision_);
+}
+
 void RunReplication::end_run(RunEnd end) {
   has_ended_ = true;
   backup_.get_relay().drop_requests();

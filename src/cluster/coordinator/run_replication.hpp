@@ -69,6 +69,10 @@ class RunReplication final : public RecordListener {
   // whether an epoch may start; false while rows are being restored.
   bool take_over_run();
 
+  // Asks the workers to confirm that no successor, which could have further faults, has a majority.
+  void request_finishing_quorum();
+  [[nodiscard]] bool has_finishing_quorum() const;
+
   // Sends the last revision, and answers the clients that await a confirmation. The handlers then
   // neither throw nor change the directory.
   void end_run(RunEnd end);
@@ -110,6 +114,7 @@ class RunReplication final : public RecordListener {
   ResultBackup backup_;
   std::optional<ReplicatedRecord> record_;               // Set by take_over_run.
   std::optional<ReplicatedProgress> restored_progress_;  // Set until its rows are restored.
+  std::optional<std::uint64_t> finishing_revision_;
   bool has_found_records_ = false;
   bool has_ended_ = false;
   std::set<std::uint64_t> merged_run_ids_;

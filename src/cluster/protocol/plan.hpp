@@ -24,11 +24,12 @@ struct WorkerDescription {
   double steal_share = 0.0;       // See StealMeter. The coordinator updates it from the reports.
   std::uint64_t zone_id = 0;      // Equal for the machines of one failure domain.
   std::uint32_t parent_process_id = 0;
+  std::uint32_t coordinator_address_count = 1;  // Of --join.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(id, machine_id, storage_id, address, process_id, thread_count, memory_size,
-            thread_speed, steal_share, zone_id, parent_process_id);
+            thread_speed, steal_share, zone_id, parent_process_id, coordinator_address_count);
   }
 };
 

@@ -55,6 +55,8 @@ class Worker {
     description_.zone_id = compute_checksum(serialize_values(options.zone));
     description_.process_id = static_cast<std::uint32_t>(getpid());
     description_.parent_process_id = static_cast<std::uint32_t>(getppid());
+    description_.coordinator_address_count =
+        static_cast<std::uint32_t>(options.coordinator_addresses.size());
     description_.thread_count = options.thread_count;
     description_.memory_size = get_available_memory_size();
     if (!joins_through_loopback(options)) {
