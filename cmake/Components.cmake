@@ -35,6 +35,21 @@ function(read_page_part variable path)
   set(${variable} "${contents}" PARENT_SCOPE)
 endfunction()
 
+# Adds page/<name>.html to `target`, with page/<name>.js and the report's style and charts.
+function(spray_add_page target name)
+  set(report_page ${PROJECT_SOURCE_DIR}/src/report/page)
+  read_page_part(CHART_LICENSE ${PROJECT_SOURCE_DIR}/third_party/chart.js/LICENSE.md)
+  read_page_part(CHART_SCRIPT ${PROJECT_SOURCE_DIR}/third_party/chart.js/chart.umd.min.js)
+  read_page_part(PAGE_STYLE ${report_page}/style.css)
+  read_page_part(FORMAT_SCRIPT ${report_page}/format.js)
+  read_page_part(CHARTS_SCRIPT ${report_page}/charts.js)
+  read_page_part(PAGE_SCRIPT ${CMAKE_CURRENT_SOURCE_DIR}/page/${name}.js)
+  read_page_part(page_template ${CMAKE_CURRENT_SOURCE_DIR}/page/${name}.html)
+  string(CONFIGURE "${page_template}" PAGE @ONLY)
+  configure_file(page/page_template.cpp.in page_template.cpp @ONLY)
+  target_sources(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/page_template.cpp)
+endfunction()
+
 # For a target that no packet passes through. -O1 compiles as quickly as -O0, in a third of the
 # time that -O3 takes; journal/build-time.md has the measurements.
 function(spray_optimize_for_build_time target)

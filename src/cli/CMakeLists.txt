@@ -7,6 +7,7 @@ target_link_libraries(
           spray_aicb
           spray_cluster
           spray_engine
+          spray_forecast
           spray_fuzz
           spray_report
           spray_perf

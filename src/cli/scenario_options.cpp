@@ -41,12 +41,16 @@ std::string ScenarioOptions::read_scenario_text() const {
   return read_text_file(path, kMaxScenarioFileSize);
 }
 
-Scenario ScenarioOptions::parse_scenario(std::string_view text) const {
+std::vector<std::string> ScenarioOptions::list_assignments() const {
   std::vector<std::string> assignments = overrides;
   if (seed) {
     assignments.push_back("seed=" + std::to_string(*seed));
   }
-  return spray::parse_scenario(text, assignments, path);
+  return assignments;
+}
+
+Scenario ScenarioOptions::parse_scenario(std::string_view text) const {
+  return spray::parse_scenario(text, list_assignments(), path);
 }
 
 std::set<std::filesystem::path> ScenarioOptions::list_input_paths(std::string_view text) const {

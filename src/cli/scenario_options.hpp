@@ -27,6 +27,8 @@ struct ScenarioOptions {
   // Its two halves, for a command that resolves one file several times.
   [[nodiscard]] std::string read_scenario_text() const;
   [[nodiscard]] Scenario parse_scenario(std::string_view text) const;
+  // The overrides, followed by the seed.
+  [[nodiscard]] std::vector<std::string> list_assignments() const;
   // The scenario file, whose content is `text`, and its list files.
   [[nodiscard]] std::set<std::filesystem::path> list_input_paths(std::string_view text) const;
 

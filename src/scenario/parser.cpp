@@ -173,7 +173,7 @@ StreamedScenario parse_root(const DocumentNode& document, const std::filesystem:
     fault_parser.add_process(block);
   }
   if (streamed_duration) {
-    return {std::move(scenario), fault_parser.get_classes()};
+    return {std::move(scenario), fault_parser.get_classes(), *streamed_duration};
   }
   scenario.faults = fault_parser.get_faults();
   return {std::move(scenario), {}};

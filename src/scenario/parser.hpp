@@ -25,6 +25,7 @@ Scenario parse_scenario(std::string_view text, const std::vector<std::string>& o
 struct StreamedScenario {
   Scenario scenario;  // Without faults.
   std::vector<FaultClass> fault_classes;
+  Picoseconds duration{0};
 };
 
 // As parse_scenario, for a job that lasts `duration`. No process starts a fault after that.

@@ -108,11 +108,15 @@ void SweepStore::check_start(std::size_t earlier_run_count) const {
     }
   }
   for (std::size_t index = 0; index < options_.run_count; ++index) {
-    if (const AnchoredPath path = get_path() / format_run_name(index); has_entry(path)) {
-      if (RunStore(options_.load_scenario(index), path, {OpenMode::kResume}).is_resumed()) {
-        throw_foreign_entry_error(path, "sweep");
-      }
-    }
+    check_new_run(index);
+  }
+}
+
+void SweepStore::check_new_run(std::size_t index) const {
+  if (const AnchoredPath path = get_path() / format_run_name(index);
+      has_entry(path) &&
+      RunStore(options_.load_scenario(index), path, {OpenMode::kResume}).is_resumed()) {
+    throw_foreign_entry_error(path, "sweep");
   }
 }
 
@@ -123,24 +127,44 @@ void SweepStore::find_resumed_runs(std::size_t earlier_run_count, bool completes
     if (completes_overwrite) {
       plan_removal(index, /*may_delete=*/false);
     } else if (const std::string name = format_run_name(index);
-               holds_sweep_run(get_path() / name)) {
+               !options_.can_grow && holds_sweep_run(get_path() / name)) {
       throw InputError(fmt::format(
           "cannot resume in output directory {}: it holds {}, but --seeds and --set give {} runs",
           get_path().to_string(), name, options_.run_count));
     }
   }
   for (std::size_t index = 0; index < options_.run_count; ++index) {
-    const AnchoredPath path = get_path() / format_run_name(index);
     if (completes_overwrite) {
       plan_removal(index, /*may_delete=*/false);
-    } else if (has_entry(path)) {
-      const RunStore run(options_.load_scenario(index), path,
-                         {.mode = OpenMode::kResume, .is_sweep_run = true});
-      if (run.is_resumed()) {
-        resumed_runs_.push_back(
-            {index, run.get_record().run_id, run.get_earlier_failure_count().has_value()});
-      }
+    } else {
+      find_resumed_run(index);
     }
+  }
+}
+
+void SweepStore::find_resumed_run(std::size_t index) {
+  if (const AnchoredPath path = get_path() / format_run_name(index); has_entry(path)) {
+    const RunStore run(options_.load_scenario(index), path,
+                       {.mode = OpenMode::kResume, .is_sweep_run = true});
+    if (run.is_resumed()) {
+      resumed_runs_.push_back(
+          {index, run.get_record().run_id, run.get_earlier_failure_count().has_value()});
+    }
+  }
+}
+
+void SweepStore::add_runs(std::size_t run_count) {
+  for (std::size_t index = options_.run_count; index < run_count; ++index) {
+    if (options_.mode == OpenMode::kResume && has_held_sweep_) {
+      find_resumed_run(index);
+    } else {
+      check_new_run(index);
+    }
+  }
+  options_.run_count = run_count;
+  if (Record& record = directory_.get_record(); is_started_ && record.run_count < run_count) {
+    record.run_count = run_count;
+    directory_.save_record();
   }
 }
 
@@ -223,12 +247,17 @@ void SweepStore::start_sweep(std::span<const OutputFile> tables) {
       has_changed_directory = true;
       remove_run(run);
     }
-    record.run_count = options_.run_count;
+    if (!options_.can_grow || options_.mode != OpenMode::kResume) {
+      record.run_count = options_.run_count;
+    }
     record.is_overwriting = false;
-    record.tabulated_runs = list_finished_runs(resumed_runs_);
+    record.tabulated_runs =
+        list_finished_runs(options_.can_grow ? std::span<const ResumedRun>{} : resumed_runs_);
     directory_.stage_files(tables);
     has_changed_directory = true;
     directory_.install_files(tables);
+    discard_other_tables();
+    is_started_ = true;
     if ((has_held_sweep_ || options_.uses_workers) && !keeps_cluster_files() &&
         !StoredRun(get_path()).has_held_run) {
       remove_cluster_files(directory_, has_earlier_record_);
@@ -262,6 +291,20 @@ void SweepStore::check_table_access(std::span<const OutputFile> tables) const {
   }
 }
 
+// The runs from which another command derived them are gone.
+void SweepStore::discard_other_tables() {
+  std::vector<std::string> names;
+  for (const auto& [name, versions] : directory_.get_record().files) {
+    if (options_.mode == OpenMode::kOverwrite &&
+        std::ranges::count(options_.table_names, name) == 0) {
+      names.push_back(name);
+    }
+  }
+  for (const std::string& name : names) {
+    directory_.discard_file(name);
+  }
+}
+
 // It only lets a resume complete the removal, which on a full disk must come first.
 void SweepStore::save_overwrite_record() const {
   try {
@@ -275,7 +318,8 @@ void SweepStore::save_overwrite_record() const {
 
 void SweepStore::save_tables(std::span<const OutputFile> tables,
                              std::set<std::size_t> finished_runs) {
-  directory_.get_record().tabulated_runs = std::move(finished_runs);
+  directory_.get_record().tabulated_runs =
+      options_.can_grow ? std::set<std::size_t>{} : std::move(finished_runs);
   directory_.stage_files(tables);
   directory_.install_files(tables);
 }

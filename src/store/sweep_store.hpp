@@ -18,6 +18,9 @@ struct SweepOptions {
   OpenMode mode = OpenMode::kCreate;
   bool uses_workers = false;
   std::size_t run_count = 0;
+  // Further runs may follow from the results of these. The tables then never count as the only
+  // copy of a result.
+  bool can_grow = false;
   std::function<Scenario(std::size_t run_index)> load_scenario;
   std::uint64_t plan_checksum = 0;  // Equal for two commands that give the same runs.
   std::vector<std::string> table_names;
@@ -49,6 +52,10 @@ class SweepStore {
   // OpenMode::kResume. Throws InputError before the first change, and RunError after it.
   void start_sweep(std::span<const OutputFile> tables);
 
+  // Raises the number of runs to `run_count`, and adds those that a resume finds to
+  // get_resumed_runs. Throws InputError if another run has one of their names.
+  void add_runs(std::size_t run_count);
+
   // `tables` have the results of `finished_runs`. These throw std::system_error.
   void save_tables(std::span<const OutputFile> tables, std::set<std::size_t> finished_runs);
   void save_deferred_runs(const std::set<std::size_t>& indices);
@@ -66,6 +73,9 @@ class SweepStore {
   void open_directory();
   void check_start(std::size_t earlier_run_count) const;
   void find_resumed_runs(std::size_t earlier_run_count, bool completes_overwrite);
+  void find_resumed_run(std::size_t index);
+  void check_new_run(std::size_t index) const;
+  void discard_other_tables();
   // Plans the removal of the entry run-`index`, if it is in the way or is the earlier sweep's.
   void plan_removal(std::size_t index, bool may_delete);
   void remove_run(const ReplacedRun& run);
@@ -76,6 +86,7 @@ class SweepStore {
   Directory directory_;
   bool has_held_sweep_ = false;
   bool has_earlier_record_ = false;
+  bool is_started_ = false;
   std::vector<ResumedRun> resumed_runs_;
   std::vector<ReplacedRun> replaced_runs_;
 };

@@ -65,6 +65,13 @@ std::optional<RunResult> read_run_result(const AnchoredPath& run_directory) {
   result.version = summary.at("run").value("version", kLastReleaseWithoutVersionKey);
   for (const Json& step : summary.at("steps")) {
     add_step(step, result);
+    if (summary.at("steps").size() <= RunResult::kMaxListedStepCount) {
+      const auto parse_duration = [&](const char* key) {
+        return step.at(key).is_null() ? Picoseconds{0} : parse_time(step.at(key));
+      };
+      result.steps.push_back({parse_duration("slowest_ns"), parse_duration("fault_free_ideal_ns"),
+                              step.at("failed_writes") != 0});
+    }
   }
   std::ranges::sort(result.step_times);
   if (!result.step_times.empty()) {

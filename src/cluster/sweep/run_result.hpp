@@ -10,8 +10,16 @@
 
 namespace spray::sweep {
 
+struct StepResult {
+  Picoseconds slowest_time{0};  // Until the last completion or error; 0 if the step has no write.
+  Picoseconds fault_free_ideal_time{0};
+  bool has_failed = false;
+};
+
 // The figures of a run that finished. Times are whole nanoseconds.
 struct RunResult {
+  static constexpr std::size_t kMaxListedStepCount = 16;
+
   // A step with a failed write has the time kNever, so it is the slowest.
   std::optional<Picoseconds> slowest_time;  // Nothing if no step had a write.
   Picoseconds ideal_time = kNever;          // Of the slowest step.
@@ -26,6 +34,7 @@ struct RunResult {
   std::uint64_t trimmed_packet_count = 0;
   std::uint64_t lost_packet_count = 0;
   std::uint64_t timeout_count = 0;
+  std::vector<StepResult> steps;  // In order, for a run of up to kMaxListedStepCount.
   std::string digest;
   std::string version;  // Of the release that computed the run.
 };

@@ -45,8 +45,12 @@ std::uint32_t sum_threads(std::span<const PoolWorker* const> workers) {
 Scheduler::Scheduler(const Sweep& sweep, std::span<const RunShape> shapes, WorkerPool& pool,
                      SchedulerPolicy policy)
     : sweep_(sweep), shapes_(shapes), pool_(pool), policy_(policy) {
-  for (RunIndex run = 0; run < sweep.runs.size(); ++run) {
-    if (!sweep.runs[run].result) {
+  queue_unfinished_runs();
+}
+
+void Scheduler::queue_unfinished_runs() {
+  for (RunIndex run = 0; run < sweep_.runs.size(); ++run) {
+    if (!sweep_.runs[run].result) {
       queue_.insert(make_queue_key(run));
     }
   }
@@ -59,7 +63,7 @@ const RunShape& Scheduler::get_shape(RunIndex run) const {
 Scheduler::QueueKey Scheduler::make_queue_key(RunIndex run) const {
   const auto size_class =
       static_cast<int>(std::bit_width(static_cast<std::uint64_t>(get_shape(run).packet_count)));
-  return {-size_class, run % (sweep_.runs.size() / shapes_.size()), run};
+  return {-size_class, run % std::max<std::size_t>(sweep_.runs.size() / shapes_.size(), 1), run};
 }
 
 std::uint32_t Scheduler::get_useful_thread_count(RunIndex run) const {

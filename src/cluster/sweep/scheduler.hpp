@@ -31,6 +31,9 @@ class Scheduler {
   Scheduler(const Sweep& sweep, std::span<const RunShape> shapes, WorkerPool& pool,
             SchedulerPolicy policy);
 
+  // For a sweep that has grown. Requires that no run is queued or has workers.
+  void queue_unfinished_runs();
+
   // Leases idle workers of the pool, and returns them. Calls `start_run` for each queued run that
   // can have workers; if it returns false, that run and the later ones stay queued.
   std::vector<WorkerId> assign_workers(const std::function<bool(RunIndex)>& start_run);

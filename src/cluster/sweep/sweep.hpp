@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -10,7 +11,7 @@
 #include <vector>
 
 #include "cluster/sweep/run_result.hpp"
-#include "scenario/scenario.hpp"
+#include "scenario/writer.hpp"
 
 namespace spray::sweep {
 
@@ -34,17 +35,29 @@ struct SweepRun {
   std::optional<RunResult> result{};
   std::optional<std::uint64_t> run_id{};  // Set once it has a record, from which workers resume it.
   std::uint64_t stored_size = 0;          // Of its directory, if it was unfinished at the resume.
-  std::string error{};                    // Why it failed in this process.
+  std::size_t ordinal = 0;  // For Sweep::load_scenario, if the seed does not identify the run.
+  std::string error{};      // Why it failed in this process.
 };
 
 struct Sweep {
   SweepPlan plan;
-  std::vector<SweepRun> runs;  // Ordered by point, then by seed.
+  std::vector<SweepRun> runs;  // Ordered by point, then by seed; those of plan_runs follow.
   // Thread-safe. Throws InputError.
   std::function<Scenario(const SweepRun&)> load_scenario;
+  // The files that are derived from the runs' results. The first identifies the plan.
+  std::function<std::vector<ScenarioFile>()> format_tables{};
+  // Optional. Returns the runs that follow from the results of all earlier ones, or none at the
+  // end. It can take long, and another thread may read `runs` meanwhile.
+  std::function<std::vector<SweepRun>()> plan_runs{};
   std::set<std::size_t> deferred_points{};      // By an earlier coordinator: see Scheduler.
   std::set<std::filesystem::path> input_paths;  // The scenario file and every list file.
 
+  [[nodiscard]] bool has_all_results() const {
+    return std::ranges::all_of(runs, [](const SweepRun& run) { return run.result.has_value(); });
+  }
+  [[nodiscard]] bool can_grow() const { return plan_runs && has_all_results(); }
+
+  // Requires the same number of runs for each point.
   [[nodiscard]] std::span<const SweepRun> get_point_runs(std::size_t point_index) const {
     const std::size_t seed_count = runs.size() / plan.points.size();
     return std::span(runs).subspan(point_index * seed_count, seed_count);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <future>
 #include <utility>
 
 #include "base/machine.hpp"
@@ -76,11 +77,7 @@ class SweepCoordinator {
                ? ""
                : ", or keep fewer rows of writes.csv, as with --set output.writes=0.001"));
     }
-    for (RunIndex index = 0; index < sweep.runs.size(); ++index) {
-      if (const auto run_id = sweep.runs[index].run_id) {
-        run_indices_[*run_id] = index;
-      }
-    }
+    index_run_ids();
     directory_.start_sweep();
   }
 
@@ -97,6 +94,9 @@ class SweepCoordinator {
     }
     while (stop_reason_ ? !runs_.empty() : count_remaining_runs() != 0) {
       process_event();
+      while (!stop_reason_ && count_remaining_runs() == 0 && sweep_.can_grow()) {
+        grow_sweep();
+      }
     }
     const std::string status =
         format_status(stop_reason_ ? "stopped: " + *stop_reason_ : "finished");
@@ -122,6 +122,32 @@ class SweepCoordinator {
 
   [[nodiscard]] std::size_t count_remaining_runs() const {
     return scheduler_.get_queued_count() + runs_.size();
+  }
+
+  void index_run_ids() {
+    for (RunIndex index = 0; index < sweep_.runs.size(); ++index) {
+      if (const auto run_id = sweep_.runs[index].run_id) {
+        run_indices_[*run_id] = index;
+      }
+    }
+  }
+
+  // The workers need their ticks while the next runs are planned.
+  void grow_sweep() {
+    try {
+      std::future<std::vector<SweepRun>> runs = std::async(std::launch::async, sweep_.plan_runs);
+      while (runs.wait_for(Milliseconds{0}) != std::future_status::ready) {
+        process_event();
+      }
+      directory_.add_runs(runs.get());
+    } catch (const std::runtime_error& error) {
+      stop_sweep(error.what());
+      return;
+    }
+    index_run_ids();
+    disk_budget_ = DiskBudget(sweep_, shapes_);
+    scheduler_.queue_unfinished_runs();
+    has_unwritten_results_ = true;
   }
 
   void process_event() {
@@ -494,8 +520,7 @@ class SweepCoordinator {
 
   // Returns when the workers have closed their connections, or are overdue.
   void dismiss_workers() {
-    const bool is_complete =
-        std::ranges::all_of(sweep_.runs, [](const auto& run) { return run.result.has_value(); });
+    const bool is_complete = sweep_.has_all_results() && !sweep_.plan_runs;
     local_workers_.stop_workers();
     if (is_complete) {
       std::vector<std::uint64_t> run_ids;
@@ -528,7 +553,7 @@ class SweepCoordinator {
 
   [[nodiscard]] std::string describe_state() const {
     if (stop_reason_ || count_remaining_runs() == 0) {
-      return "stopping";
+      return !stop_reason_ && sweep_.plan_runs ? "planning the next runs" : "stopping";
     }
     if (lacks_disk_space_) {
       return "running, but the disk has no space for a further run";

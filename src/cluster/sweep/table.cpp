@@ -21,14 +21,6 @@ std::string format_csv_text(std::string text) {
   return field;
 }
 
-std::string format_csv_prefix(const Row& texts) {
-  std::string prefix;
-  for (const std::string& text : texts) {
-    prefix += format_csv_text(text) + ',';
-  }
-  return prefix;
-}
-
 std::string format_csv_figures(const RunResult& result) {
   const auto format_nanoseconds = [](Picoseconds time) {
     return time == kNever ? "" : std::to_string(time / std::chrono::nanoseconds{1});
@@ -82,6 +74,14 @@ Row summarize_runs(std::span<const SweepRun> runs) {
 }
 
 }  // namespace
+
+std::string format_csv_prefix(const Row& texts) {
+  std::string prefix;
+  for (const std::string& text : texts) {
+    prefix += format_csv_text(text) + ',';
+  }
+  return prefix;
+}
 
 std::string align_columns(const std::vector<Row>& rows, std::size_t text_column_count) {
   std::vector<std::size_t> widths(rows.front().size());

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "forecast/timeline.hpp"
+
+namespace spray::forecast {
+
+// One possible course of a job. Course 0 takes the means of the cost model, and the others draws
+// from its uncertainty. Consecutive steps between two changes of fault state cost one iteration.
+class Course {
+ public:
+  // The references must outlive the object. It keeps up to twice `candidate_count` of each kind.
+  Course(const Job& job, const CostModel& costs, std::uint64_t index, std::size_t candidate_count);
+
+  // Adds steps until one has the index `end_step` or would start at `end_time`. `drawn_loads` are
+  // those of the consecutive steps before `end_step`, if the job has any for them.
+  void advance_steps(std::uint64_t end_step, Picoseconds end_time,
+                     std::span<const StepLoads> drawn_loads);
+
+  [[nodiscard]] Picoseconds get_time() const { return start_; }
+  // Whether another course can differ from this one.
+  [[nodiscard]] bool is_uncertain() const { return is_uncertain_; }
+  [[nodiscard]] std::uint64_t get_work_count() const;
+
+  // Call once, at the end of the job. The variances are 0.
+  Timeline take_timeline();
+
+ private:
+  struct KindState {
+    KindTotals totals;
+    double excess = 0.0;
+    Picoseconds added_time{0};  // To the ideal time with faults, for the start of the next step.
+    double failure_probability = 0.0;
+    std::uint64_t step_count = 0;
+    std::uint64_t candidate_stride = 1;
+  };
+
+  // Equal steps at equal intervals.
+  struct StepRun {
+    StepRecord first;
+    Picoseconds period;
+    std::uint64_t count;
+  };
+
+  // Adds up to `max_count` steps that have `loads`.
+  void add_steps(const StepLoads& loads, std::uint64_t max_count);
+  KindState& get_kind_state(const StepRecord& step);
+  // The number of steps before the next failure, if each has that `probability`.
+  std::uint64_t draw_success_count(double probability);
+  void record_steps(const StepRun& run, const IdealTracker& tracker, KindState& kind);
+  void charge_steps(IdealTracker& tracker, const StepState& state, double excess,
+                    std::uint64_t step_count);
+  void restart_job(IdealTracker& tracker, std::uint32_t fault_class, Picoseconds failure_start);
+  void charge_class(std::uint32_t fault_class, double lost_time);
+
+  const Job* job_;
+  const CostModel* costs_;
+  std::uint64_t index_;
+  std::size_t candidate_count_;
+  Picoseconds bin_duration_;
+  std::map<BlockPattern, IdealTracker> trackers_;
+  std::map<StepKind, KindState> kinds_;
+  std::vector<ClassCost> classes_;
+
+  std::uint64_t step_ = 0;  // The next step, and its start.
+  Picoseconds start_{0};
+  Picoseconds previous_end_{0};
+  Picoseconds resume_time_{0};  // Of the last restart; checkpoints count from here.
+  std::optional<std::uint32_t> previous_class_;  // The leading one, if that step had a fault.
+  std::vector<StepRecord> recent_steps_;
+  std::uint64_t iteration_count_ = 0;
+  bool is_uncertain_ = false;
+};
+
+}  // namespace spray::forecast

@@ -1,0 +1,119 @@
+#include "forecast/forecast.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "forecast/incident_stream.hpp"
+
+namespace spray::forecast {
+namespace {
+
+// A round ends with its slowest sample, so a cluster needs several. Each later one adds half.
+constexpr std::uint64_t kMinRoundStepCount = 30;
+
+// Of Student's t at 97.5%; within 2% from 3 degrees of freedom on.
+double get_t_quantile(double degrees_of_freedom) {
+  return 1.96 + (2.37 + 3.7 / degrees_of_freedom) / degrees_of_freedom;
+}
+
+double compute_half_width(const SamplingError& error) {
+  return get_t_quantile(error.degrees_of_freedom) * std::sqrt(error.variance);
+}
+
+// Of the courses of `timeline` about the mean of `estimate`.
+double compute_half_width(const Timeline& timeline, const Estimate& estimate) {
+  return compute_half_width(
+      {estimate.variance, std::max(static_cast<double>(timeline.course_count) - 1, 1.0)});
+}
+
+}  // namespace
+
+Forecast::Forecast(StreamedScenario streamed, SamplingLimits limits, std::uint32_t thread_count,
+                   const ProgressHandler& handle_progress)
+    : job_(std::move(streamed), thread_count),
+      limits_(limits),
+      timeline_(compute_timeline(job_, {guess_cost, std::vector<double>(job_.get_classes().size())},
+                                 handle_progress)),
+      strata_(job_, timeline_),
+      incident_counts_(job_.get_classes().size()) {
+  for (IncidentStream stream(job_.get_classes()); stream.get_next_start() < job_.get_duration();) {
+    ++incident_counts_[stream.pop_incident().fault_class];
+  }
+}
+
+// More samples cannot narrow the spread between the courses by much.
+bool Forecast::is_precise() const {
+  constexpr double kNegligibleShare = 0.25;
+  const Interval lost_time = compute_lost_time();
+  const double max_half_width = limits_.precision * std::abs(lost_time.estimate);
+  return lost_time.high - lost_time.estimate <= max_half_width ||
+         compute_half_width(strata_.compute_error(timeline_)) <= kNegligibleShare * max_half_width;
+}
+
+void Forecast::plan_round() {
+  const std::uint64_t step_count = count_simulated_steps();
+  if (is_last_round_ || (!samples_.empty() && is_precise())) {
+    return;
+  }
+  // Only the last round depends on the limit, so a resume with a higher one keeps every sample.
+  const std::uint64_t round_size = std::max(kMinRoundStepCount, step_count / 2);
+  is_last_round_ = limits_.step_count - step_count < round_size;
+  std::vector<Sample> samples =
+      strata_.draw_samples(timeline_, std::min(limits_.step_count - step_count, round_size));
+  assign_faults(job_, samples);
+  std::ranges::move(samples, std::back_inserter(samples_));
+}
+
+void Forecast::finish_round(std::span<const std::vector<sweep::StepResult>> results,
+                            const ProgressHandler& handle_progress) {
+  for (const std::vector<sweep::StepResult>& steps : results) {
+    strata_.add_results(samples_.at(results_.size()), steps);
+    results_.push_back(steps);
+  }
+  timeline_ = compute_timeline(job_, strata_.make_cost_model(), handle_progress);
+}
+
+double Forecast::count_steps() const {
+  double count = 0.0;
+  for (const auto& [kind, totals] : timeline_.kinds) {
+    count += totals.step_count;
+  }
+  return count;
+}
+
+double Forecast::compute_healthy_step_time() const {
+  double count = 0.0;
+  double time = 0.0;
+  for (const auto& [kind, totals] : timeline_.kinds) {
+    if (totals.ideal_time != 0.0) {
+      count += totals.step_count;
+      time += totals.ideal_time + totals.step_count * strata_.get_healthy_excess(kind.pattern);
+    }
+  }
+  return time / count;
+}
+
+std::uint64_t Forecast::count_simulated_steps() const {
+  std::uint64_t count = 0;
+  for (const std::vector<sweep::StepResult>& steps : results_) {
+    count += steps.size();
+  }
+  return count;
+}
+
+Interval Forecast::compute_lost_time() const {
+  const double sampling_part = compute_half_width(strata_.compute_error(timeline_));
+  const double course_part = compute_half_width(timeline_, timeline_.lost_time);
+  const double half_width = std::sqrt(sampling_part * sampling_part + course_part * course_part);
+  const double mean = timeline_.lost_time.mean;
+  return {mean, mean - half_width, mean + half_width};
+}
+
+Interval Forecast::compute_restart_count() const {
+  const double half_width = compute_half_width(timeline_, timeline_.restart_count);
+  const double mean = timeline_.restart_count.mean;
+  return {mean, std::max(mean - half_width, 0.0), mean + half_width};
+}
+
+}  // namespace spray::forecast

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "analysis/metrics/ideal_time.hpp"
+#include "scenario/parser.hpp"
+#include "sim/workload/traffic_plan.hpp"
+
+namespace spray::forecast {
+
+// Bit i is set if a step posts the blocks that have the i-th distinct value of `every`.
+using BlockPattern = std::uint64_t;
+
+using ResourceKey = std::uint64_t;
+
+inline ResourceKey get_resource_key(metrics::Resource resource) {
+  return static_cast<std::uint64_t>(resource.kind) << 32 | resource.index;
+}
+
+// The traffic of one step, without faults.
+struct StepLoads {
+  std::uint64_t step = 0;
+  Picoseconds ideal_time{0};                 // 0 if the step has no write.
+  std::vector<metrics::ResourceLoad> loads;  // Ordered by get_resource_key.
+  std::shared_ptr<const metrics::PropagatedBounds> bounds;
+
+  // Null if the resource carries nothing.
+  [[nodiscard]] const metrics::ResourceLoad* find_load(ResourceKey key) const;
+};
+
+// A scenario that runs for a duration. Thread-safe.
+class Job {
+ public:
+  // Throws InputError.
+  Job(StreamedScenario streamed, std::uint32_t thread_count);
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+
+  // It has no faults.
+  [[nodiscard]] const Scenario& get_scenario() const { return streamed_.scenario; }
+  [[nodiscard]] const Topology& get_topology() const { return topology_; }
+  [[nodiscard]] const std::vector<FaultClass>& get_classes() const {
+    return streamed_.fault_classes;
+  }
+  // The first class whose faults differ from those of `fault_class` only in place and time.
+  [[nodiscard]] std::uint32_t get_fault_type(std::uint32_t fault_class) const {
+    return fault_types_[fault_class];
+  }
+  [[nodiscard]] Picoseconds get_duration() const { return streamed_.duration; }
+  [[nodiscard]] std::uint32_t get_thread_count() const { return thread_count_; }
+
+  [[nodiscard]] BlockPattern get_pattern(std::uint64_t step) const;
+  // The number of consecutive steps from `step` on that have its pattern, or less.
+  [[nodiscard]] std::uint64_t count_equal_steps(std::uint64_t step) const;
+
+  // The steps below this index are cheap enough to have loads of their own draws. Any other has
+  // those of its pattern, and the samples correct the difference.
+  [[nodiscard]] std::uint64_t get_drawn_step_count() const { return drawn_step_count_; }
+  [[nodiscard]] StepLoads compute_loads(std::uint64_t step, std::uint32_t thread_count) const;
+  // Of the connections from `source`, ordered by destination.
+  [[nodiscard]] std::vector<metrics::ResourceLoad> compute_connection_loads(const StepLoads& loads,
+                                                                            NicId source) const;
+  // Whether a connection that has `plane_count` planes to itself might outlast the step.
+  [[nodiscard]] bool can_connection_overrun(const StepLoads& loads, int plane_count) const;
+  // Those of the first step that has `pattern`.
+  [[nodiscard]] const StepLoads& get_pattern_loads(BlockPattern pattern) const;
+
+ private:
+  void find_fault_types();
+  [[nodiscard]] std::uint64_t count_drawn_steps() const;
+
+  StreamedScenario streamed_;
+  std::uint32_t thread_count_;
+  Topology topology_;
+  workload::TrafficPlan plan_;
+  std::vector<std::uint32_t> fault_types_;     // By class.
+  std::vector<std::uint32_t> step_intervals_;  // The distinct values of `every` above 1.
+  std::uint64_t drawn_step_count_ = 0;
+  double max_connection_size_;  // In one step; an upper bound.
+  mutable std::mutex mutex_;
+  mutable std::map<BlockPattern, StepLoads> pattern_loads_;
+};
+
+}  // namespace spray::forecast

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "forecast/timeline.hpp"
+
+namespace spray::forecast {
+
+// Consecutive steps of the job that are simulated as one ordinary run.
+struct Sample {
+  std::vector<StepRecord> steps;
+  std::size_t warm_up_count = 0;  // The first steps only give the NICs their history.
+  bool is_control = false;        // It runs without faults, and measures the healthy step.
+  std::vector<Fault> faults{};
+};
+
+// Sets the faults of `samples`, in one pass over those of `job`. Throws InputError if one has more
+// than a scenario may.
+void assign_faults(const Job& job, std::span<Sample> samples);
+
+Scenario make_sample_scenario(const Job& job, const Sample& sample);
+
+}  // namespace spray::forecast

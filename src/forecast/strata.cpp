@@ -1,0 +1,365 @@
+#include "forecast/strata.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <tuple>
+#include <utility>
+
+#include "base/hash.hpp"
+
+namespace spray::forecast {
+namespace {
+
+constexpr std::uint32_t kPooledType = UINT32_MAX;
+constexpr std::uint32_t kSampleDraws = 0x7374'7201;
+
+// A kind's share of the steps times the guessed deviation, from which it has its own stratum.
+constexpr double kMinStratumImportance = 0.04;
+
+// The NICs need one step to open their connections, and another to learn the job's period. In a
+// long step, what they then learn is a small part of the loss.
+constexpr std::size_t kWarmUpCount = 2;
+constexpr int kLongStepRoundTripCount = 256;
+// Measured steps that share one warm-up.
+constexpr std::size_t kControlStepCount = 6;
+constexpr std::size_t kSteadyStepCount = 1;
+
+// The prior of a stratum's variance: its weight, and its parts from the guess and from the mean.
+constexpr double kPriorValueCount = 1.5;
+constexpr double kPriorDeviationShare = 0.5;
+constexpr double kPriorVariation = 0.4;
+// Without a value, the mean itself is a guess.
+constexpr double kUnsampledVarianceFactor = 2;
+
+double convert_time(Picoseconds time) { return static_cast<double>(time.count()); }
+
+double square(double value) { return value * value; }
+
+double compute_mean(std::span<const double> values) {
+  return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
+}
+
+double sum_squared_deviations(std::span<const double> values) {
+  double sum = 0.0;
+  const double mean = values.empty() ? 0.0 : compute_mean(values);
+  for (const double value : values) {
+    sum += square(value - mean);
+  }
+  return sum;
+}
+
+StepKind get_control_kind(BlockPattern pattern) { return {.pattern = pattern}; }
+
+// Failures are pooled apart from the other steps, since they decide the restarts.
+StepKind get_pooled_kind(const StepKind& kind) {
+  return {kind.pattern, kind.event == StepEvent::kFailure ? kind.event : StepEvent::kSteady,
+          kPooledType};
+}
+
+// How much the excess of such steps may vary, before any sample. The transport reacts in round
+// trips, and it uses the remaining capacity up to a share.
+double guess_deviation(const Job& job, StepEvent event, double ideal_time, double overrun) {
+  const double round_trip = convert_time(job.get_scenario().fabric.get_unloaded_round_trip());
+  const double noise = 0.01 * ideal_time + 0.1 * round_trip;
+  switch (event) {
+    case StepEvent::kHealthy:
+      return noise;
+    case StepEvent::kAftermath:
+      return noise + 0.2 * round_trip;
+    case StepEvent::kSteady:
+      return 2 * noise + 0.4 * round_trip + 0.1 * overrun;
+    case StepEvent::kUnnoticed:
+    case StepEvent::kOnset:
+      return 2 * noise + 1.5 * round_trip + 0.1 * overrun;
+    case StepEvent::kStall:
+      return 2 * noise + 8 * round_trip + 0.01 * overrun;
+    default:
+      return 2 * noise + 0.1 * convert_time(job.get_scenario().transport.timeout);
+  }
+}
+
+double guess_deviation(const Job& job, const StepKind& kind, const KindTotals& totals) {
+  return guess_deviation(job, kind.event, totals.ideal_time / totals.step_count,
+                         totals.overrun / totals.step_count);
+}
+
+}  // namespace
+
+StepCost guess_cost(const StepKind& kind, Picoseconds ideal_time) {
+  // Only the later steps' starts depend on this. It is uniform from 0 to twice the mean.
+  const double healthy_excess = 0.05 * convert_time(ideal_time);
+  return {.healthy_excess = {healthy_excess, square(healthy_excess) / 3},
+          .excess = {},
+          .failure_probability = {kind.event == StepEvent::kFailure ? 1.0 : 0.0}};
+}
+
+Strata::Strata(const Job& job, const Timeline& timeline) : job_(&job) {
+  double total_importance = 0.0;
+  for (const auto& [kind, totals] : timeline.kinds) {
+    total_importance += kind.event == StepEvent::kHealthy
+                            ? 0.0
+                            : totals.step_count * guess_deviation(job, kind, totals);
+  }
+  const auto add_stratum = [&](const StepKind& kind) {
+    const auto [entry, is_new] = indices_.emplace(kind, strata_.size());
+    if (is_new) {
+      strata_.push_back({kind.pattern, kind.event == StepEvent::kHealthy});
+    }
+    return entry->second;
+  };
+  for (const auto& [kind, totals] : timeline.kinds) {
+    if (totals.ideal_time == 0.0) {
+      continue;
+    }
+    add_candidates(add_stratum(get_control_kind(kind.pattern)), totals,
+                   guess_deviation(job, get_control_kind(kind.pattern), totals));
+    if (kind.event != StepEvent::kHealthy) {
+      const double deviation = guess_deviation(job, kind, totals);
+      const bool is_important =
+          totals.step_count * deviation >= kMinStratumImportance * total_importance;
+      add_candidates(add_stratum(is_important ? kind : get_pooled_kind(kind)), totals, deviation);
+    }
+  }
+  for (Stratum& stratum : strata_) {
+    double weight = 0.0;
+    for (const Candidate& candidate : stratum.candidates) {
+      weight += candidate.weight;
+    }
+    stratum.prior_deviation = std::sqrt(stratum.prior_deviation / weight);
+    std::ranges::stable_sort(stratum.candidates, {}, [](const Candidate& candidate) {
+      return std::tuple(candidate.steps.back().kind, candidate.class_hash,
+                        candidate.steps.back().start);
+    });
+  }
+}
+
+// Leaves the sum of the steps' variances in `prior_deviation`.
+void Strata::add_candidates(std::size_t index, const KindTotals& totals, double prior_deviation) {
+  Stratum& stratum = strata_[index];
+  stratum.candidates.insert(stratum.candidates.end(), totals.candidates.begin(),
+                            totals.candidates.end());
+  stratum.prior_deviation += totals.step_count * square(prior_deviation);
+}
+
+std::optional<std::size_t> Strata::find_stratum(const StepKind& kind) const {
+  auto entry = indices_.find(kind);
+  if (entry == indices_.end() && kind.event != StepEvent::kHealthy) {
+    entry = indices_.find(get_pooled_kind(kind));
+  }
+  return entry == indices_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+const Strata::Stratum* Strata::find_control(BlockPattern pattern) const {
+  const std::optional<std::size_t> index = find_stratum(get_control_kind(pattern));
+  return index && !strata_[*index].excesses.empty() ? &strata_[*index] : nullptr;
+}
+
+double Strata::get_healthy_excess(BlockPattern pattern) const {
+  const Stratum* const control = find_control(pattern);
+  return control == nullptr ? 0.0 : compute_mean(control->excesses);
+}
+
+std::vector<double> Strata::count_steps(const Timeline& timeline) const {
+  std::vector<double> counts(strata_.size());
+  for (const auto& [kind, totals] : timeline.kinds) {
+    if (const auto index = find_stratum(kind); index && kind.event != StepEvent::kHealthy) {
+      counts[*index] += totals.step_count;
+      counts[*find_stratum(get_control_kind(kind.pattern))] += totals.step_count;
+    }
+  }
+  return counts;
+}
+
+// A few values often agree by chance, so a prior counts as further ones. A large mean implies a
+// large deviation, since some steps of the stratum may escape its fault.
+double Strata::estimate_variance(const Stratum& stratum) const {
+  const auto count = static_cast<double>(stratum.excesses.size());
+  if (count == 0) {
+    return square(stratum.prior_deviation);
+  }
+  double prior_variance = square(kPriorDeviationShare * stratum.prior_deviation);
+  if (const Stratum* const control = find_control(stratum.pattern);
+      control != nullptr && !stratum.is_control) {
+    prior_variance += square(kPriorVariation *
+                             (compute_mean(stratum.excesses) - compute_mean(control->excesses)));
+  }
+  return (sum_squared_deviations(stratum.excesses) + kPriorValueCount * prior_variance) /
+         (count - 1 + kPriorValueCount);
+}
+
+const Candidate* Strata::find_next_candidate(std::size_t index) const {
+  const Stratum& stratum = strata_[index];
+  // A shifted low-discrepancy sequence: each draw is uniform, and together they are spread out.
+  double position =
+      get_van_der_corput_value(stratum.drawn_steps.size()) +
+      convert_to_unit_interval(hash_values(job_->get_scenario().seed, kSampleDraws, index));
+  position -= std::floor(position);
+  position *= std::accumulate(
+      stratum.candidates.begin(), stratum.candidates.end(), 0.0,
+      [](double sum, const Candidate& candidate) { return sum + candidate.weight; });
+  const std::size_t count = stratum.candidates.size();
+  std::size_t first = 0;
+  for (; first + 1 < count && position >= stratum.candidates[first].weight; ++first) {
+    position -= stratum.candidates[first].weight;
+  }
+  for (std::size_t offset = 0; offset < count; ++offset) {
+    if (const Candidate& candidate = stratum.candidates[(first + offset) % count];
+        !stratum.drawn_steps.contains(candidate.steps.back().index)) {
+      return &candidate;
+    }
+  }
+  return nullptr;
+}
+
+std::optional<Sample> Strata::make_next_sample(std::size_t index) const {
+  const Stratum& stratum = strata_[index];
+  const Candidate* const candidate = find_next_candidate(index);
+  if (candidate == nullptr) {
+    return std::nullopt;
+  }
+  const std::span<const StepRecord> steps = candidate->steps;
+  const StepRecord& last = steps.back();
+  const bool is_long = last.ideal_time > kLongStepRoundTripCount *
+                                             job_->get_scenario().fabric.get_unloaded_round_trip();
+  std::size_t warm_up_count = is_long ? 1 : kWarmUpCount;
+  const std::size_t max_measured_count = is_long                                 ? 1
+                                         : stratum.is_control                    ? kControlStepCount
+                                         : last.kind.event == StepEvent::kSteady ? kSteadyStepCount
+                                                                                 : 1;
+  std::size_t measured_count = 1;
+  while (measured_count < max_measured_count && measured_count + warm_up_count < steps.size() &&
+         (stratum.is_control || steps[steps.size() - 1 - measured_count].kind == last.kind)) {
+    ++measured_count;
+  }
+  warm_up_count = std::min(warm_up_count, steps.size() - measured_count);
+  const auto selection = steps.last(warm_up_count + measured_count);
+  return Sample{{selection.begin(), selection.end()}, warm_up_count, stratum.is_control};
+}
+
+std::vector<Sample> Strata::draw_samples(const Timeline& timeline, std::uint64_t step_budget) {
+  const std::vector<double> step_counts = count_steps(timeline);
+  std::vector<double> value_counts;
+  std::vector<std::optional<Sample>> next_samples;
+  for (std::size_t index = 0; index < strata_.size(); ++index) {
+    value_counts.push_back(static_cast<double>(strata_[index].excesses.size()));
+    next_samples.push_back(make_next_sample(index));
+  }
+  const auto count_values = [](const Sample& sample) {
+    return static_cast<double>(sample.is_control ? sample.steps.size() - sample.warm_up_count : 1);
+  };
+  // The variance that the next sample removes, for each of its steps.
+  const auto compute_gain = [&](std::size_t index) {
+    if (!next_samples[index]) {
+      return 0.0;
+    }
+    const double count = value_counts[index];
+    const double share = count == 0 ? kUnsampledVarianceFactor
+                                    : 1 / count - 1 / (count + count_values(*next_samples[index]));
+    return square(step_counts[index]) * estimate_variance(strata_[index]) * share /
+           static_cast<double>(next_samples[index]->steps.size());
+  };
+  std::vector<Sample> samples;
+  while (true) {
+    std::size_t best = 0;
+    for (std::size_t index = 1; index < strata_.size(); ++index) {
+      best = compute_gain(index) > compute_gain(best) ? index : best;
+    }
+    const bool is_useful = compute_gain(best) > 0.0;
+    // A stratum's values mean nothing without those of its control.
+    if (const std::size_t control = *find_stratum(get_control_kind(strata_[best].pattern));
+        value_counts[control] == 0) {
+      best = control;
+    } else if (!is_useful) {
+      return samples;
+    }
+    if (next_samples[best]->steps.size() > step_budget) {
+      return samples;
+    }
+    step_budget -= next_samples[best]->steps.size();
+    value_counts[best] += count_values(*next_samples[best]);
+    strata_[best].drawn_steps.insert(next_samples[best]->steps.back().index);
+    samples.push_back(*std::exchange(next_samples[best], make_next_sample(best)));
+  }
+}
+
+void Strata::add_results(const Sample& sample, std::span<const sweep::StepResult> results) {
+  std::vector<double> excesses;
+  double failure_count = 0.0;
+  for (std::size_t index = sample.warm_up_count; index < sample.steps.size(); ++index) {
+    const StepRecord& step = sample.steps[index];
+    const sweep::StepResult& result = results[index];
+    const double excess = convert_time(result.slowest_time - result.fault_free_ideal_time);
+    if (!sample.is_control) {
+      excesses.push_back(excess - convert_time(step.overrun));
+      failure_count += result.has_failed ? 1 : 0;
+    } else if (const auto control = find_stratum(get_control_kind(step.kind.pattern))) {
+      strata_[*control].excesses.push_back(excess);
+    }
+  }
+  if (!sample.is_control) {
+    Stratum& stratum = strata_[*find_stratum(sample.steps.back().kind)];
+    stratum.excesses.push_back(compute_mean(excesses));
+    stratum.failure_shares.push_back(failure_count / static_cast<double>(excesses.size()));
+  }
+}
+
+StepCost Strata::estimate_cost(const StepKind& kind, Picoseconds ideal_time) const {
+  StepCost cost = guess_cost(kind, ideal_time);
+  const Stratum* const control = find_control(kind.pattern);
+  if (control == nullptr) {
+    return cost;
+  }
+  const auto estimate_mean = [&](const Stratum& stratum) {
+    return Estimate{compute_mean(stratum.excesses),
+                    estimate_variance(stratum) / static_cast<double>(stratum.excesses.size())};
+  };
+  cost.healthy_excess = estimate_mean(*control);
+  // The courses draw from a bounded range, which has to include the tails.
+  cost.healthy_excess.variance *= 2;
+  const std::optional<std::size_t> index = find_stratum(kind);
+  if (kind.event == StepEvent::kHealthy || !index || strata_[*index].excesses.empty()) {
+    return cost;
+  }
+  const Stratum& stratum = strata_[*index];
+  cost.excess = estimate_mean(stratum);
+  cost.excess.mean -= cost.healthy_excess.mean;
+  const double probability = compute_mean(stratum.failure_shares);
+  cost.failure_probability = {probability, probability * (1 - probability) /
+                                               static_cast<double>(stratum.failure_shares.size())};
+  return cost;
+}
+
+CostModel Strata::make_cost_model() const {
+  CostModel model{[this](const StepKind& kind, Picoseconds ideal_time) {
+                    return estimate_cost(kind, ideal_time);
+                  },
+                  std::vector<double>(job_->get_classes().size())};
+  std::vector<std::size_t> value_counts(model.type_excesses.size());
+  for (const auto& [kind, index] : indices_) {
+    const std::size_t count = strata_[index].excesses.size();
+    if (kind.event == StepEvent::kSteady && kind.fault_type != kPooledType &&
+        count > value_counts[kind.fault_type]) {
+      value_counts[kind.fault_type] = count;
+      model.type_excesses[kind.fault_type] = estimate_cost(kind, {}).excess.mean;
+    }
+  }
+  return model;
+}
+
+// The degrees of freedom are those of Welch and Satterthwaite.
+SamplingError Strata::compute_error(const Timeline& timeline) const {
+  const std::vector<double> step_counts = count_steps(timeline);
+  double variance = 0.0;
+  double divisor = 0.0;
+  for (std::size_t index = 0; index < strata_.size(); ++index) {
+    const auto count = static_cast<double>(strata_[index].excesses.size());
+    const double part = square(step_counts[index]) * estimate_variance(strata_[index]) *
+                        (count == 0 ? kUnsampledVarianceFactor : 1 / count);
+    variance += part;
+    divisor += square(part) / (count + 2);
+  }
+  return {variance, variance == 0.0 ? 1.0 : square(variance) / divisor};
+}
+
+}  // namespace spray::forecast

@@ -1,0 +1,1 @@
+spray_add_test(forecast spray_forecast)

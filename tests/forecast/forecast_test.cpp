@@ -1,0 +1,254 @@
+#include "forecast/forecast.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <set>
+
+#include "base/error.hpp"
+#include "base/hash.hpp"
+
+namespace spray::forecast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kRingJob = R"(
+fabric = { hosts = 6, nics_per_host = 2, planes = 4, nics_per_leaf = 4, spines = 3 }
+traffic = [{ pattern = "ring", size = "4MiB", placement = "random" }]
+)";
+
+constexpr const char* kProcesses = R"(
+fault_process = [
+  { target = "nic-link", kind = "down", per_hour = 30, repair_time = ["100ms", "4s"] },
+  { target = "leaf", kind = "degrade", rate = "30Gbps", per_hour = 30, repair_time = "2s" },
+  { target = "transceiver", lanes = 2, kind = "down", per_hour = 30, repair_time = "2s" },
+  { target = "nic", kind = "down", per_hour = 300, repair_time = ["10ms", "80ms"] },
+]
+)";
+
+void ignore_progress(double /*finished_share*/) {}
+
+double convert_time(Picoseconds time) { return static_cast<double>(time.count()); }
+
+Forecast make_forecast(const std::string& text, Picoseconds duration,
+                       const std::vector<std::string>& overrides = {},
+                       SamplingLimits limits = {0, 0.0}) {
+  return {parse_streamed_scenario(text, overrides, "job.toml", duration), limits,
+          /*thread_count=*/2, ignore_progress};
+}
+
+// The sum of what the faults add to the ideal time of each step, as `spray run` computes that.
+double sum_exact_overruns(const Scenario& scenario) {
+  const Topology topology(scenario.fabric);
+  const workload::TrafficPlan plan(scenario, topology);
+  double sum = 0.0;
+  for (std::uint32_t step = 0; step < scenario.job.step_count; ++step) {
+    metrics::LeafContext context{&scenario, &topology, &plan, 0};
+    const Picoseconds start = step * scenario.job.step_period;
+    const metrics::PropagatedBounds bounds(context, {step, start, start + 100ms});
+    metrics::IdealBounds ideal;
+    for (; context.leaf < topology.get_leaf_count(); ++context.leaf) {
+      ideal.merge(compute_leaf_ideal(context, bounds));
+    }
+    sum += convert_time(ideal.with_faults.duration - ideal.fault_free.duration);
+  }
+  return sum;
+}
+
+TEST(TimelineTest, HasTheIdealTimeOfEveryStep) {
+  const std::string text = std::string(kRingJob) + kProcesses;
+  for (std::vector<std::string> overrides : std::vector<std::vector<std::string>>{
+           {"seed=1"},
+           {"seed=2", "fault_process.3="},
+           {"seed=3", "fault_process.3=", "traffic.jitter=20us", "traffic.size=[1MiB,4MiB]"},
+           {"seed=4", "fault_process.3=",
+            "traffic.1={pattern='all-to-all', size='1MiB', skew=1, every=3}"}}) {
+    overrides.emplace_back("job.steps=400");
+    const double expected_time = sum_exact_overruns(parse_scenario(text, overrides));
+
+    const Forecast forecast = make_forecast(text, 120s, overrides);
+
+    EXPECT_EQ(forecast.count_steps(), 400);
+    EXPECT_GT(expected_time, convert_time(2ms));
+    // The timeline omits that a stalled NIC's peer may have lost a plane too.
+    const double tolerance = overrides.front() == "seed=1" ? 1e-3 : 1e-6;
+    EXPECT_NEAR(forecast.compute_lost_time().estimate, expected_time, tolerance * expected_time)
+        << overrides.front();
+  }
+}
+
+TEST(TimelineTest, NicsWithoutACommonPlaneFailTheirStep) {
+  const Forecast forecast = make_forecast(R"(
+fabric = { hosts = 2, nics_per_host = 1, planes = 2 }
+traffic = [{ pattern = "ring", size = "1MiB" }]
+fault = [{ target = "nic-link", kind = "down", nic = 0, plane = 0 },
+         { target = "nic-link", kind = "down", nic = 1, plane = 1, at = "1s", duration = "1s" }]
+)",
+                                          3s);
+
+  EXPECT_EQ(forecast.compute_restart_count().estimate, 3);
+  EXPECT_EQ(forecast.get_timeline().classes[1].restart_count, 3);
+}
+
+// It stalls a step that starts inside it, for half of its duration on average.
+TEST(TimelineTest, ShortFaultCountsByItsChanceOfMeetingTheTraffic) {
+  const Forecast forecast = make_forecast(
+      kRingJob, 20h,
+      {"job.compute_time=300ms", "fault.0={target='nic', kind='down', at='19h', duration='30ms'}"});
+
+  const double expected_time = 0.1 * convert_time(15ms);
+  EXPECT_NEAR(forecast.compute_lost_time().estimate, expected_time, 0.25 * expected_time);
+  EXPECT_GT(forecast.compute_lost_time().high, 4 * expected_time);
+}
+
+TEST(TimelineTest, FailedStepCostsItsRestartAndTheWorkSinceTheCheckpoint) {
+  const Forecast forecast =
+      make_forecast(kRingJob, 3h,
+                    {"job={step_period='1s', restart_time='10min', checkpoint_period='30min'}",
+                     "fault.0={target='host', kind='crash', at='47min', duration='15min'}",
+                     "fault.1={target='nic-link', kind='down'}"});
+
+  // The host is still down after the first restart.
+  EXPECT_EQ(forecast.compute_restart_count().estimate, 2);
+  EXPECT_NEAR(forecast.get_timeline().classes[0].restart_time, convert_time(17min + 2 * 10min),
+              1e3);
+  EXPECT_EQ(forecast.get_timeline().classes[1].restart_time, 0);
+  EXPECT_NEAR(forecast.count_steps(), 160 * 60, 3);
+  EXPECT_EQ(forecast.get_timeline().worst_incidents.at(0).restart_count, 2);
+}
+
+TEST(TimelineTest, SlowResourceDoesNotFailItsStep) {
+  const Forecast forecast =
+      make_forecast(kRingJob, 10s, {"fault.0={target='nic', kind='degrade', rate='10Mbps'}"});
+
+  EXPECT_EQ(forecast.compute_restart_count().estimate, 0);
+  EXPECT_GT(forecast.compute_lost_time().estimate, convert_time(9s));
+}
+
+TEST(TimelineTest, OverlappingFaultsDivideTheLossByWhatEachCostsAlone) {
+  const std::string first = "{target='nic', kind='degrade', rate='50Gbps', nic=0}";
+  const std::string second = "{target='nic', kind='degrade', rate='25Gbps', nic=1}";
+  const auto compute_loss = [](const std::string& fault) {
+    return make_forecast(kRingJob, 1min, {"fault.0=" + fault}).compute_lost_time().estimate;
+  };
+
+  const Forecast forecast =
+      make_forecast(kRingJob, 1min, {"fault.0=" + first, "fault.1=" + second});
+
+  const std::vector<ClassCost>& classes = forecast.get_timeline().classes;
+  EXPECT_NEAR(classes[0].lost_time + classes[1].lost_time, compute_loss(second), 1e3);
+  EXPECT_NEAR(classes[0].lost_time / classes[1].lost_time,
+              compute_loss(first) / compute_loss(second), 1e-3);
+}
+
+TEST(TimelineTest, MonthHasNoLimitOfFaults) {
+  const Forecast forecast = make_forecast(
+      kRingJob, 720h,
+      {"fault_process.0={target='nic-link', kind='down', per_hour=3.5, repair_time='1ms'}"});
+
+  EXPECT_EQ(forecast.count_steps(), 8'640'000);
+  EXPECT_NEAR(static_cast<double>(forecast.get_incident_counts().at(0)), 3.5 * 48 * 720, 1500);
+}
+
+// Stands in for the transport: `draw_result` gives each step of each sample.
+void finish_sampling(Forecast& forecast,
+                     const std::function<sweep::StepResult(const StepRecord&)>& draw_result) {
+  for (forecast.plan_round(); forecast.get_samples().size() != forecast.get_results().size();
+       forecast.plan_round()) {
+    std::vector<std::vector<sweep::StepResult>> results;
+    for (const Sample& sample :
+         std::span(forecast.get_samples()).subspan(forecast.get_results().size())) {
+      results.emplace_back();
+      for (const StepRecord& step : sample.steps) {
+        results.back().push_back(draw_result(
+            sample.is_control ? StepRecord{step.index, step.start, step.ideal_time, {}, {}}
+                              : step));
+      }
+    }
+    forecast.finish_round(results, ignore_progress);
+  }
+}
+
+// Each step takes 3 us more than its ideal time, and one with a fault a further 0 to 20 us.
+sweep::StepResult draw_noisy_result(const StepRecord& step) {
+  const DurationRange range{0us, step.kind.event > StepEvent::kAftermath ? 20us : 0us};
+  return {step.ideal_time + step.overrun + 3us + range.draw_duration(hash_values(7, step.index)),
+          step.ideal_time};
+}
+
+TEST(SamplingTest, IntervalCoversTheExcessOfTheTransport) {
+  int covered_count = 0;
+  for (int seed = 0; seed < 20; ++seed) {
+    Forecast forecast =
+        make_forecast(kRingJob, 1h,
+                      {"seed=" + std::to_string(seed),
+                       "fault.0={target='fabric-link', kind='duplicate', probability=0.1}"},
+                      {100, 0.0});
+
+    finish_sampling(forecast, draw_noisy_result);
+
+    const Interval lost_time = forecast.compute_lost_time();
+    const double expected_time = 12'000 * convert_time(10us);
+    covered_count += lost_time.low < expected_time && expected_time < lost_time.high ? 1 : 0;
+    EXPECT_LT(lost_time.high - lost_time.low, expected_time);
+    EXPECT_LE(forecast.count_simulated_steps(), 100);
+    EXPECT_GT(forecast.count_simulated_steps(), 90);
+    EXPECT_NEAR(forecast.compute_healthy_step_time(),
+                convert_time(forecast.get_samples().front().steps.front().ideal_time + 3us), 1);
+  }
+  EXPECT_GE(covered_count, 18);
+}
+
+TEST(SamplingTest, StopsAtThePrecision) {
+  const auto count_steps = [](double precision) {
+    Forecast forecast = make_forecast(kRingJob, 1h, {"fault.0={target='nic-link', kind='down'}"},
+                                      {5000, precision});
+    finish_sampling(forecast, draw_noisy_result);
+    const Interval lost_time = forecast.compute_lost_time();
+    EXPECT_LE(lost_time.high - lost_time.estimate, precision * lost_time.estimate);
+    return forecast.count_simulated_steps();
+  };
+
+  EXPECT_LT(2 * count_steps(0.2), count_steps(0.07));
+}
+
+TEST(SamplingTest, RareOnsetsAreSampledWithTheirFault) {
+  Forecast forecast = make_forecast(
+      kRingJob, 1h, {"fault.0={target='nic-link', kind='down', at='600000010us', duration='1ms'}"},
+      {30, 0.0});
+
+  finish_sampling(forecast, draw_noisy_result);
+
+  const auto sample = std::ranges::find_if(forecast.get_samples(), [](const Sample& entry) {
+    return !entry.is_control && entry.steps.back().kind.event == StepEvent::kOnset;
+  });
+  ASSERT_NE(sample, forecast.get_samples().end());
+  const Scenario scenario = make_sample_scenario(forecast.get_job(), *sample);
+  const std::uint32_t last_step = scenario.job.step_count - 1;
+  EXPECT_GT(last_step, 0);
+  EXPECT_EQ(scenario.job.first_step + last_step, 2000);
+  EXPECT_EQ(scenario.job.start_time + last_step * scenario.job.step_period, 600s);
+  EXPECT_EQ(scenario.faults.at(0).start, 600s + 10us);
+}
+
+// As a transport with one path does beside a dead link, where the ideal time sees no outage.
+TEST(SamplingTest, FailuresOfSamplesBecomeRestarts) {
+  Forecast forecast =
+      make_forecast(kRingJob, 10h,
+                    {"job.restart_time=10min",
+                     "fault.0={target='fabric-link', kind='down', at='1h', duration='55min'}"},
+                    {30, 0.0});
+  EXPECT_EQ(forecast.compute_restart_count().estimate, 0);
+
+  finish_sampling(forecast, [](const StepRecord& step) {
+    const bool fails = step.kind.event > StepEvent::kAftermath;
+    return sweep::StepResult{step.ideal_time + (fails ? 100ms : 0ms), step.ideal_time, fails};
+  });
+
+  EXPECT_EQ(forecast.compute_restart_count().estimate, 6);
+  EXPECT_NEAR(forecast.compute_lost_time().estimate, convert_time(1h), convert_time(1s));
+}
+
+}  // namespace
+}  // namespace spray::forecast
