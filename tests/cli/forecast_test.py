@@ -115,10 +115,10 @@ class ForecastTest(ClusterTestCase):
         self.assertIn("--overwrite", self.run_forecast(expected_status=2))
         last_run = self.read_forecast()["combinations"][0]["samples"][-1]["run"]
         expected_summary = self.read_file(f"out/{last_run}/summary.json")
-        for options in (["--workers=2"], []):
+        for options in ("--resume --workers=2", "--resume"):
             shutil.rmtree(self.directory / "out/run-1")
 
-            self.run_forecast("--resume", *options)
+            self.run_forecast(*options.split())
 
             self.assert_undisturbed_forecast()
             self.assertEqual(self.read_file(f"out/{last_run}/summary.json"), expected_summary)
