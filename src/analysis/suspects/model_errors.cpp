@@ -23,6 +23,18 @@ bool is_pooled(const Component& component) {
          component.spine == Component::kAny;
 }
 
+bool is_lateness(Signal signal) {
+  return signal == Signal::kLateData || signal == Signal::kLateControl ||
+         signal == Signal::kPortSlow || signal == Signal::kReportedLate;
+}
+
+// Whether a fault with the signal `cause` can have `effect` too. Senders take late packets for
+// lost.
+bool is_related(Signal cause, Signal effect) {
+  return !is_port_signal(effect) &&
+         (is_lateness(cause) == is_lateness(effect) || effect == Signal::kReportedLost);
+}
+
 BySignal<double> bound_survivals(const Scenario& scenario, const ObservationTable& table,
                                  const Hypothesis& hypothesis, Cause cause) {
   const Signal signal = hypothesis.population.signal;
@@ -38,18 +50,16 @@ BySignal<double> bound_survivals(const Scenario& scenario, const ObservationTabl
   if (signal == Signal::kLost) {
     survivals[Signal::kReportedCorrupt] = survivals[Signal::kReportedLost] = survivals[signal];
   }
-  const bool is_lateness = signal == Signal::kLateData || signal == Signal::kLateControl ||
-                           signal == Signal::kPortSlow || signal == Signal::kReportedLate;
   const bool is_outage =
       count_outages(scenario, table, hypothesis) != 0 ||
-      (!is_lateness &&
+      (!is_lateness(signal) &&
        is_pooled(table.get_components().get_component(hypothesis.population.component)));
   // Reports have only rough times.
   if (is_outage && !is_reported_signal(signal)) {
     survivals[Signal::kLost] = kMinSurvival;
   }
   // A queue's delay has no bound, and senders take late packets for lost.
-  if (is_outage || is_lateness) {
+  if (is_outage || is_lateness(signal)) {
     for (const Signal other :
          {Signal::kLateData, Signal::kLateControl, Signal::kReportedLost, Signal::kReportedLate}) {
       survivals[other] = kMinSurvival;
@@ -84,8 +94,8 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
           duration = std::max(duration, table.get_events()[id].duration);
         }
       }
-      finding.influences.push_back(
-          {&hypothesis, duration, bound_survivals(scenario, table, hypothesis, cause)});
+      finding.influences.push_back({&hypothesis, cause == Cause::kFault, duration,
+                                    bound_survivals(scenario, table, hypothesis, cause)});
       if (cause == Cause::kFault) {
         finding.weight +=
             static_cast<double>(hypothesis.events.size()) *
@@ -98,9 +108,12 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
 }
 
 bool ModelErrors::is_behind_pooled_faults(ComponentId component,
-                                          std::span<const EventId> events) const {
+                                          std::span<const Hypothesis> hypotheses) const {
   const ComponentIndex& components = table_.get_components();
-  if (components.spans_planes(component) ||
+  // A connection has several labels, so a faulty link among them does not affect all its packets.
+  constexpr double kMaxPooledProbability = 0.9;
+  if (get_largest_hypothesis(hypotheses).probability > kMaxPooledProbability ||
+      components.spans_planes(component) ||
       components.get_site(component) == ComponentIndex::kFabricSite) {
     return false;
   }
@@ -117,6 +130,7 @@ bool ModelErrors::is_behind_pooled_faults(ComponentId component,
       }
     });
   };
+  const std::vector<EventId> events = list_events(hypotheses);
   BySignal<bool> has_signal{};
   for (const EventId id : events) {
     const Event& event = table_.get_events()[id];
@@ -139,6 +153,50 @@ bool ModelErrors::is_behind_pooled_faults(ComponentId component,
   });
 }
 
+bool ModelErrors::is_behind_other_faults(ComponentId component,
+                                         std::span<const Hypothesis> hypotheses) const {
+  const ComponentIndex& components = table_.get_components();
+  const double probability = get_largest_hypothesis(hypotheses).probability;
+  const auto count_shared_events = [&](const Hypothesis& hypothesis) {
+    return static_cast<double>(std::ranges::count_if(hypothesis.events, [&](EventId id) {
+      const Event& event = table_.get_events()[id];
+      return components.find_sides(component, event.route, event.plane) != 0;
+    }));
+  };
+  std::map<const Hypothesis*, bool> are_independent;  // Of `component`.
+  const auto can_cause = [&](const Influence& influence, const Event& event) {
+    const Hypothesis& other = *influence.hypothesis;
+    if (!influence.is_fault || !is_related(other.population.signal, event.signal)) {
+      return false;
+    }
+    const auto [entry, is_new] = are_independent.try_emplace(&other);
+    if (is_new) {
+      entry->second =
+          count_shared_events(other) < kMinCoveredShare * static_cast<double>(other.events.size());
+    }
+    // A switch has so many routes that a link of it can have a fault before or after its own.
+    return entry->second && (components.is_link(components.get_site(other.population.component)) ||
+                             (probability < kMaxRateRatio * other.probability &&
+                              event.time + blur_time_ >= other.intervals.front().begin &&
+                              event.time - blur_time_ <= other.intervals.back().end));
+  };
+  const std::vector<EventId> events = list_events(hypotheses);
+  const auto count = std::ranges::count_if(events, [&](EventId id) {
+    const Event& event = table_.get_events()[id];
+    bool has_cause = false;
+    components.visit_components(event.route, event.plane, [&](ComponentId other, SideMask) {
+      const auto entry = findings_.find(other);
+      has_cause =
+          has_cause || (other != component && entry != findings_.end() &&
+                        std::ranges::any_of(entry->second.influences, [&](const auto& influence) {
+                          return can_cause(influence, event);
+                        }));
+    });
+    return has_cause;
+  });
+  return static_cast<double>(count) >= kMinCoveredShare * static_cast<double>(events.size());
+}
+
 double ModelErrors::bound_survival(ComponentId component, EventId id) const {
   const Event& event = table_.get_events()[id];
   const double weight = findings_.at(component).weight;
@@ -151,7 +209,7 @@ double ModelErrors::bound_survival(ComponentId component, EventId id) const {
             std::pair{entry->second.weight, component} <= std::pair{weight, other}) {
           return;
         }
-        for (const auto& [hypothesis, duration, survivals] : entry->second.influences) {
+        for (const auto& [hypothesis, is_fault, duration, survivals] : entry->second.influences) {
           std::size_t near_count = 0;
           for (auto interval = std::ranges::lower_bound(
                    hypothesis->intervals, event.time - duration - blur_time_, {}, &Interval::end);

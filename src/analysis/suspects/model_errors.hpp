@@ -7,6 +7,8 @@
 
 namespace spray::suspects {
 
+inline constexpr double kMaxRateRatio = 4.0;  // Between the routes of one fault.
+
 // A fault's events begin and end at different times on its routes, at different rates, and with
 // other signals too. The model then has further components for the rest. This bounds what each
 // fault of a model can explain if all those errors are in its favor.
@@ -23,12 +25,18 @@ class ModelErrors {
   // set has such events on other routes too. Some senders can keep meeting its faulty link while
   // all others avoid it, so their rates are no evidence for `component`.
   [[nodiscard]] bool is_behind_pooled_faults(ComponentId component,
-                                             std::span<const EventId> events) const;
+                                             std::span<const Hypothesis> hypotheses) const;
+
+  // Whether nearly all events of `hypotheses` are on routes through other faults with such events,
+  // which have some off the routes of `component`.
+  [[nodiscard]] bool is_behind_other_faults(ComponentId component,
+                                            std::span<const Hypothesis> hypotheses) const;
 
  private:
   // One hypothesis.
   struct Influence {
     const Hypothesis* hypothesis;
+    bool is_fault;
     Picoseconds duration;  // After each of its intervals.
     BySignal<double> survivals;
   };

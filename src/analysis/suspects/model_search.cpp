@@ -231,8 +231,7 @@ void ModelSearch::split_spines() {
     // A link that is lossy for only some connections, as with entropy labels, also leaves a pair
     // without events.
     if (!cover || cover->score < kConfirmationMargin ||
-        table_.get_components().get_component(component).spine == Component::kAny ||
-        table_.get_components().spans_planes(component)) {
+        table_.get_components().get_component(component).spine == Component::kAny) {
       continue;
     }
     Model removed;
@@ -415,6 +414,22 @@ Likelihood::Fit ModelSearch::fit_component(ComponentId component, std::span<cons
     }
   }
   return likelihood_.fit_component(component, component_events, /*extends_fault=*/false);
+}
+
+double ModelSearch::compute_replacement_loss(std::span<const ComponentId> components,
+                                             std::span<const ComponentId> rivals) {
+  Model removed;
+  double loss = 0.0;
+  std::vector<Hypothesis> hypotheses;
+  for (const ComponentId component : components) {
+    loss += remove_component(component, removed);
+    std::ranges::copy(removed[component], std::back_inserter(hypotheses));
+  }
+  loss -= explain_events(list_events(hypotheses),
+                         {[&](ComponentId id) { return std::ranges::count(rivals, id) != 0; }})
+              .gain;
+  add_model(std::move(removed));
+  return loss;
 }
 
 std::vector<ModelSearch::Alternatives> ModelSearch::find_alternatives(

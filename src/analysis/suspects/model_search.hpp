@@ -57,6 +57,10 @@ class ModelSearch {
   [[nodiscard]] std::vector<Alternatives> find_alternatives(ComponentId component,
                                                             std::span<const EventId> events,
                                                             double min_single_gain);
+  // What the score loses if `rivals` explain the events of `components`, which are in the model.
+  // Leaves the model as it was.
+  [[nodiscard]] double compute_replacement_loss(std::span<const ComponentId> components,
+                                                std::span<const ComponentId> rivals);
   // The best hypotheses on `component` for those of `events` that are on its routes.
   [[nodiscard]] Likelihood::Fit fit_component(ComponentId component,
                                               std::span<const EventId> events);

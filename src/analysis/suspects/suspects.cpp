@@ -21,6 +21,12 @@ constexpr double kMinListedGain = 2.0;
 // factor.
 constexpr double kMisfitMargin = 0.04;
 constexpr double kEstimateMargin = 0.1;
+// With estimates, against fewer links that have the events of several.
+constexpr double kParsimonyMargin = 0.5;
+// The costs are asymptotic, so a suspect needs a further margin for each event that it lacks of
+// this count.
+constexpr double kMinSampleSize = 10.0;
+constexpr double kSmallSampleMargin = 0.5;
 // The log odds that a switch is faulty, once its set is confirmed.
 constexpr double kMemberBonus = 4.0;
 // About what a link pays for its choice and its interval.
@@ -28,7 +34,6 @@ constexpr double kLinkCost = 12.0;
 constexpr double kMaxSmallPartShare = 0.3;
 constexpr std::size_t kMaxRivalCount = 32;
 constexpr std::size_t kMaxSharedRivalCount = 2;
-constexpr double kMaxRateRatio = 4.0;  // Between the routes of one fault.
 
 // Another explanation of a component's events.
 struct Rival {
@@ -64,7 +69,9 @@ class SuspectFinder {
     for (const auto& [component, hypotheses] : search_.get_model()) {
       assess_model_component(component, hypotheses);
     }
+    test_shared_rivals();
     discount_known_rivals();
+    discount_common_failures();
     add_rivals_of_larger_suspects();
     remove_explained_candidates();
     std::vector<Suspect> suspects;
@@ -152,10 +159,17 @@ class SuspectFinder {
     }
     const auto estimate_count = static_cast<double>(std::ranges::count_if(
         events, [&](EventId id) { return table_.is_estimated(table_.get_events()[id].signal); }));
-    const double min_gain = assessment.gain - kConfirmationMargin - kMisfitMargin * estimate_count;
-    const double min_single_gain = assessment.gain - kConfirmationMargin -
-                                   kMisfitMargin * static_cast<double>(events.size()) -
-                                   kEstimateMargin * estimate_count;
+    const auto event_count = static_cast<double>(events.size());
+    const bool has_port_signal = std::ranges::any_of(
+        events, [&](EventId id) { return is_port_signal(table_.get_events()[id].signal); });
+    // The members of a set have the events of all.
+    const double margin = kConfirmationMargin +
+                          (has_port_signal || cost < 0
+                               ? 0.0
+                               : kSmallSampleMargin * std::max(kMinSampleSize - event_count, 0.0));
+    const double min_gain = assessment.gain - margin - kMisfitMargin * estimate_count;
+    const double min_single_gain =
+        assessment.gain - margin - kMisfitMargin * event_count - kEstimateMargin * estimate_count;
     for (ModelSearch::Alternatives& alternatives :
          search_.find_alternatives(component, events, min_single_gain)) {
       std::ranges::stable_sort(alternatives.single_gains, std::greater{},
@@ -176,6 +190,14 @@ class SuspectFinder {
                                    rivals});
     }
     return assessment;
+  }
+
+  // A few events in each plane are as likely those of some NICs.
+  [[nodiscard]] bool is_sparse_set(const Assessment& assessment) const {
+    constexpr std::size_t kMinPlaneEventCount = 4;
+    const std::vector<EventId> events = list_events(assessment.hypotheses);
+    return components_.is_switch_set(assessment.component) &&
+           events.size() < kMinPlaneEventCount * list_members(assessment.component, events).size();
   }
 
   // Each switch of a confirmed set is a suspect, and is confirmed only by its own events.
@@ -220,9 +242,10 @@ class SuspectFinder {
     }
     Assessment assessment =
         assess_component(component, std::move(faults), search_.compute_component_cost(component));
-    assessment.is_certain =
-        is_certain && !is_absent_from_logs(table_, assessment.hypotheses) &&
-        !errors_.is_behind_pooled_faults(component, list_events(assessment.hypotheses));
+    assessment.is_certain = is_certain && !is_sparse_set(assessment) &&
+                            !is_absent_from_logs(table_, assessment.hypotheses) &&
+                            !errors_.is_behind_other_faults(component, assessment.hypotheses) &&
+                            !errors_.is_behind_pooled_faults(component, assessment.hypotheses);
     for (const ComponentId parent : search_.list_rival_parents(component)) {
       assessment.rivals.push_back({0.0, {parent}});
     }
@@ -239,6 +262,42 @@ class SuspectFinder {
     }
     for (const auto& [id, survival] : survivals) {
       likelihood.set_survival(id, survival);
+    }
+  }
+
+  // Rivals that are too costly for one suspect can replace two together.
+  void test_shared_rivals() {
+    constexpr std::size_t kMaxGroupSize = 4;
+    std::map<std::vector<ComponentId>, std::set<Assessment*>> groups;
+    for (Assessment& assessment : assessments_) {
+      for (const Rival& rival : assessment.rivals) {
+        if (!rival.components.empty() && rival.components.size() <= kMaxSharedRivalCount &&
+            std::ranges::all_of(
+                rival.components,
+                [&](ComponentId id) { return components_.is_link(components_.get_site(id)); }) &&
+            search_.get_model().contains(assessment.component)) {
+          groups[rival.components].insert(&assessment);
+        }
+      }
+    }
+    for (const auto& [rivals, group] : groups) {
+      const bool has_confirmed = std::ranges::any_of(group, &Assessment::is_confirmed);
+      if (!has_confirmed || group.size() < 2 || group.size() > kMaxGroupSize) {
+        continue;
+      }
+      std::vector<ComponentId> components;
+      double margin = kConfirmationMargin;
+      for (const Assessment* assessment : group) {
+        components.push_back(assessment->component);
+        for (const EventId id : list_events(assessment->hypotheses)) {
+          const bool is_estimated = table_.is_estimated(table_.get_events()[id].signal);
+          margin += is_estimated && rivals.size() < group.size() ? kParsimonyMargin : kMisfitMargin;
+        }
+      }
+      const double deficit = search_.compute_replacement_loss(components, rivals) - margin;
+      for (Assessment* assessment : group) {
+        assessment->rivals.push_back({deficit, rivals});
+      }
     }
   }
 
@@ -261,6 +320,31 @@ class SuspectFinder {
       for (Rival& rival : assessment.rivals) {
         for (const ComponentId component : rival.components) {
           rival.deficit -= is_confirmed && known_links.contains(component) ? kLinkCost : 0.0;
+        }
+      }
+    }
+  }
+
+  // NICs and hosts often fail together. Once one has, two more of its kind cost no more than one.
+  void discount_common_failures() {
+    const auto get_kind = [&](ComponentId id) {
+      const FaultTarget target = components_.get_component(id).target;
+      return target == FaultTarget::kNic || target == FaultTarget::kHost ? std::optional(target)
+                                                                         : std::nullopt;
+    };
+    std::map<std::optional<FaultTarget>, int> confirmed_counts;
+    for (const Assessment& assessment : assessments_) {
+      confirmed_counts[get_kind(assessment.component)] += assessment.is_confirmed() ? 1 : 0;
+    }
+    for (Assessment& assessment : assessments_) {
+      const bool is_confirmed = assessment.is_confirmed();
+      for (Rival& rival : assessment.rivals) {
+        const auto kind =
+            rival.components.size() == 2 ? get_kind(rival.components[0]) : std::nullopt;
+        const int own_count = kind == get_kind(assessment.component) ? 1 : 0;
+        if (is_confirmed && kind && kind == get_kind(rival.components[1]) &&
+            confirmed_counts[kind] > own_count) {
+          rival.deficit -= (2 - own_count) * kLinkCost;
         }
       }
     }

@@ -72,14 +72,15 @@ bool has_unexplained_losses(const ObservationTable& table, const Hypothesis& hyp
   return 2 * std::max(false_count, doubtful_count) < sum_counts(table, hypothesis.events);
 }
 
-// Whether queues that their bounds missed can have caused the logged events. Without trimming they
-// drop data, but no control packet, and corrupt nothing.
+// Whether queues that their bounds missed can have caused the logged events. They drop data or its
+// trimmed header, but no control packet, and corrupt nothing.
 bool is_within_bound_error(const FabricConfig& fabric, const ObservationTable& table,
                            const Hypothesis& hypothesis) {
   if (hypothesis.population.signal == Signal::kLateData) {
     return hypothesis.events.size() < kMinRefutingEventCount;
   }
-  if (hypothesis.population.signal != Signal::kLost || fabric.trimming) {
+  if (hypothesis.population.signal != Signal::kLost ||
+      (fabric.trimming && hypothesis.events.size() >= kMinRefutingEventCount)) {
     return false;
   }
   return std::ranges::all_of(hypothesis.events,
