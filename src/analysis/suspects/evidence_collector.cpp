@@ -5,6 +5,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/prefetch.hpp"
+
 namespace spray::suspects {
 namespace {
 
@@ -72,6 +74,7 @@ void EvidenceCollector::limit_log_size(PacketLog& log) {
   log.limit_size();
   counting_threshold_ = std::max({evidence_.data_log.threshold, evidence_.control_log.threshold,
                                   PacketLog::kHashCount / kMaxCountingPeriod});
+  counting_period_ = static_cast<std::uint8_t>(PacketLog::kHashCount / counting_threshold_);
 }
 
 std::uint16_t EvidenceCollector::get_spine(NicId peer, std::uint16_t label) const {
@@ -85,18 +88,37 @@ std::size_t EvidenceCollector::get_uplink_index(std::uint32_t label) const {
 
 void EvidenceCollector::count_traffic(NicId nic, NicId peer, std::uint16_t label, PlaneMask planes,
                                       bool is_marked) {
+  constexpr std::size_t kMaxPendingCount = 256;
+  pending_counts_.push_back({nic, peer, planes, label, counting_period_, is_marked ? counting_period_ : std::uint8_t{0}});
+  if (pending_counts_.size() == kMaxPendingCount) {
+    apply_pending_counts();
+  }
+}
+
+void EvidenceCollector::apply_pending_counts() {
+  if (pending_counts_.empty()) {
+    return;
+  }
   const std::size_t plane_count = context_.scenario->fabric.plane_count;
   evidence_.traffic.resize(link_count_ * plane_count);
-  const std::uint64_t period = PacketLog::kHashCount / counting_threshold_;
-  const auto count_link = [&](std::size_t link_index) {
-    visit_planes(planes, [&](std::uint32_t plane) {
-      evidence_.traffic[link_index * plane_count + plane].merge({period, is_marked ? period : 0});
-    });
+  const auto visit_counters = [&](const auto& visit) {
+    for (const PendingCount& count : pending_counts_) {
+      const auto visit_link = [&](std::size_t link_index) {
+        visit_planes(count.planes, [&](std::uint32_t plane) {
+          visit(evidence_.traffic[link_index * plane_count + plane], count);
+        });
+      };
+      visit_link(context_.topology->get_location(count.nic).index);
+      if (!members_.contains(count.peer)) {
+        visit_link(get_uplink_index(count.label));
+      }
+    }
   };
-  count_link(context_.topology->get_location(nic).index);
-  if (!members_.contains(peer)) {
-    count_link(get_uplink_index(label));
-  }
+  visit_counters([](const LinkTraffic& traffic, const PendingCount&) { prefetch_line(&traffic); });
+  visit_counters([](LinkTraffic& traffic, const PendingCount& count) {
+    traffic.merge({count.packet_count, count.marked_count});
+  });
+  pending_counts_.clear();
 }
 
 [[gnu::noinline]] void EvidenceCollector::record_sampled_departure(
@@ -189,6 +211,7 @@ void EvidenceCollector::record_discarded_packet(const transport::PacketHeader& h
 }
 
 Evidence EvidenceCollector::end_step(Picoseconds end_time) {
+  apply_pending_counts();
   Evidence evidence;
   LeafEvidence& result = evidence[context_.leaf] = std::exchange(evidence_, make_empty_evidence());
   result.end_time = end_time;

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <vector>
 
 #include "analysis/metrics/leaf_context.hpp"
 #include "analysis/suspects/evidence.hpp"
@@ -60,10 +61,20 @@ class EvidenceCollector {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(counting_threshold_, evidence_);
+    archive(counting_threshold_, counting_period_, pending_counts_, evidence_);
   }
 
  private:
+  // The arguments of count_traffic. The counters are not in the cache, so they are updated in bulk.
+  struct PendingCount {
+    NicId nic;
+    NicId peer;
+    PlaneMask planes;
+    std::uint16_t label;
+    std::uint8_t packet_count;
+    std::uint8_t marked_count;
+  };
+
   // Below PacketLog::kHashCount.
   [[gnu::always_inline]] static std::uint64_t hash_stripe(const transport::PacketHeader& header) {
     constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
@@ -87,6 +98,7 @@ class EvidenceCollector {
   void record_congestion(const transport::PacketHeader& header, Picoseconds time);
   // Adds `traffic` to the links of this leaf on the route between its `nic` and `peer`.
   void count_traffic(NicId nic, NicId peer, std::uint16_t label, PlaneMask planes, bool is_marked);
+  void apply_pending_counts();
   void limit_log_size(PacketLog& log);
   [[nodiscard]] PacketLog& get_log(const transport::PacketHeader& header);
   [[nodiscard]] std::uint16_t get_spine(NicId peer, std::uint16_t label) const;
@@ -95,11 +107,13 @@ class EvidenceCollector {
   [[nodiscard]] LeafEvidence make_empty_evidence() const;
 
   std::uint64_t counting_threshold_ = 0;  // At least the logs' thresholds.
+  std::uint8_t counting_period_ = 1;
   std::uint8_t congestion_marks_;
   int congestion_epoch_shift_;
   std::size_t link_count_;
   metrics::LeafMembers members_;
   metrics::LeafContext context_;
+  std::vector<PendingCount> pending_counts_;
   LeafEvidence evidence_;
 };
 
