@@ -71,17 +71,6 @@ inline WriteRecord make_ring_write(std::uint32_t step, NicId destination, Picose
 }
 
 // The record of `write` in step 0, which succeeds 4 us after its placement.
-inline WriteRecord make_placed_write(const workload::PlannedWrite& write, Picoseconds post_time,
-                                     Picoseconds placement_time) {
-  WriteRecord record = make_ring_write(0, write.destination, post_time,
-                                       placement_time + std::chrono::microseconds{4} - post_time);
-  record.source = write.source;
-  record.traffic_block = write.traffic_block;
-  record.size = write.size;
-  record.incoming_index = write.incoming_index;
-  return record;
-}
-
 template <typename State>
 std::vector<std::byte> save_state(State& state) {
   std::vector<std::byte> bytes;

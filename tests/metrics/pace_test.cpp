@@ -81,7 +81,7 @@ class ScriptedFabric {
       receiver.record_placement(destination.index, header, 0, 4096, time + 500ns);
       transfer.missing_size -= 4096;
       if (transfer.missing_size == 0) {
-        receiver.record_write(test::make_placed_write(write, write.start, time + 500ns));
+        receiver.record_write_times(destination.index, write.incoming_index, {write.start, time + 500ns});
       }
     }
   }
@@ -208,9 +208,8 @@ TEST(LargeStepTest, KeepsNoRecordOfEachWrite) {
         std::string(test::kSmallRing).append(kPlaneFailure),
         {"traffic.0.writes=1024", std::string("traffic.0.size=") + size});
     LeafRecorder recorder = model.make_recorder(0);
-    const workload::PlannedWrite write = model.plan.get_incoming_write(0, 0, 0);
     recorder.record_placement(0, {}, 0, 4096, 400us);
-    recorder.record_write(test::make_placed_write(write, 0us, 400us));
+    recorder.record_write_times(0, 0, {0us, 400us});
     // Only the records by write count wire bytes.
     const ResultChunk chunk = recorder.end_step(300ms);
     const PlacementSeries::Reader reader(chunk.rows.at(0).receivers.at(0).placements);

@@ -27,13 +27,6 @@ at = "100us"
 duration = "300us"
 )";
 
-// Records the write `index` into NIC 0.
-void record_write(const MeasuredScenario& model, LeafRecorder& recorder, std::uint32_t index,
-                  Picoseconds post_time, Picoseconds placement_time) {
-  recorder.record_write(test::make_placed_write(model.plan.get_incoming_write(0, 0, index),
-                                                post_time, placement_time));
-}
-
 // Places the 64 MiB of NIC 0, or what fits in 1 ms, at the rate of `get_share`.
 FaultTotals measure_fault(std::string_view faults, const RateProfile& get_share,
                           const std::vector<std::string>& overrides = {}) {
@@ -55,7 +48,7 @@ FaultTotals measure_fault(std::string_view faults, const RateProfile& get_share,
       recorder = std::move(restored);
     }
   }
-  record_write(model, recorder, 0, 0us, placement_time);
+  recorder.record_write_times(0, 0, {0us, placement_time});
   return recorder.end_step(300ms).totals.faults.get_value(0);
 }
 
@@ -132,11 +125,11 @@ Recovery measure_all_to_all_tail(const std::vector<NicId>& finished_sources, dou
   }
   for (std::uint32_t index = 0; index < 3; ++index) {
     const NicId source = model.plan.get_incoming_write(0, 0, index).source;
-    record_write(model, recorder, index, 0us,
-                 std::ranges::count(finished_sources, source) != 0 ? 300us : 200ms);
+    recorder.record_write_times(0, index, {0us,
+                 std::ranges::count(finished_sources, source) != 0 ? 300us : 200ms});
   }
   for (std::uint32_t index = 3; index < model.plan.get_incoming_count(0); ++index) {
-    record_write(model, recorder, index, 200ms, 250ms);  // Of a dependent block.
+    recorder.record_write_times(0, index, {200ms, 250ms});  // Of a dependent block.
   }
   return recorder.end_step(300ms).totals.faults.get_value(0).recovery;
 }
@@ -207,8 +200,8 @@ FaultTotals measure_dependent_block(Picoseconds post_time) {
     test::restore_state(restored, test::save_state(recorder));
     recorder = std::move(restored);
   }
-  record_write(model, recorder, 0, 0us, 203us);
-  record_write(model, recorder, 1, post_time, 803us);
+  recorder.record_write_times(0, 0, {0us, 203us});
+  recorder.record_write_times(0, 1, {post_time, 803us});
   return recorder.end_step(300ms).totals.faults.get_value(0);
 }
 

@@ -123,7 +123,6 @@ void LeafRecorder::record_write(const WriteRecord& record) {
   if (incasts_.is_receiver(record.destination)) {
     incasts_.record_write(record);
   }
-  failover_.record_write(record);
   chains_.record_write(record);
   if (sampler_.is_sampled(record)) {
     if (sampled_writes_.empty()) {

@@ -100,6 +100,10 @@ class LeafRecorder {
   void record_trimmed_header(std::uint32_t nic_index) { ++progress_[nic_index].trimmed_count; }
   // Takes each write once, at its destination's leaf.
   void record_write(const WriteRecord& record);
+  // Takes each posted write again at the step's end, by its incoming index.
+  void record_write_times(std::uint32_t nic_index, std::uint32_t write_index, WriteTimes times) {
+    failover_.record_write_times(nic_index, write_index, times);
+  }
   // Takes the time of the first post of `nic` in a block that has predecessors.
   void record_first_post(NicId nic, std::uint32_t traffic_block, Picoseconds time);
   void record_path_event(NicId nic, const transport::PathEvent& event);

@@ -1,6 +1,7 @@
 #include "analysis/metrics/resource_bound.hpp"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "analysis/metrics/added_delay.hpp"
@@ -25,6 +26,48 @@ std::pair<PathEnd, PathEnd> get_path_ends(const Topology& topology, const Resour
               make_path_end(topology, resource.destination)};
   }
 }
+
+// Yields demands by start time. A few calls mostly take all, so the first ones only partition.
+class DemandQueue {
+ public:
+  explicit DemandQueue(std::span<Demand> demands)
+      : demands_(demands), is_sorted_(std::ranges::is_sorted(demands, {}, &Demand::start)) {
+    select_next_demand();
+  }
+
+  [[nodiscard]] bool is_empty() const { return demands_.empty(); }
+  [[nodiscard]] Picoseconds get_next_start() const { return demands_.front().start; }
+
+  // Those that start by `last_start`, in any order.
+  std::span<const Demand> take_demands(Picoseconds last_start) {
+    const auto is_due = [&](const Demand& demand) { return demand.start <= last_start; };
+    const auto end = is_sorted_ ? std::ranges::find_if_not(demands_, is_due)
+                                : std::ranges::partition(demands_, is_due).begin();
+    const std::span<const Demand> due_demands(demands_.begin(), end);
+    demands_ = demands_.subspan(due_demands.size());
+    select_next_demand();
+    return due_demands;
+  }
+
+ private:
+  static constexpr int kMaxPartitionCount = 8;
+
+  void select_next_demand() {
+    if (is_sorted_ || demands_.empty()) {
+      return;
+    }
+    is_sorted_ = ++partition_count_ > kMaxPartitionCount;
+    if (is_sorted_) {
+      std::ranges::sort(demands_, {}, &Demand::start);
+    } else {
+      std::swap(demands_.front(), *std::ranges::min_element(demands_, {}, &Demand::start));
+    }
+  }
+
+  std::span<Demand> demands_;
+  bool is_sorted_;
+  int partition_count_ = 0;
+};
 
 }  // namespace
 
@@ -93,20 +136,18 @@ EndTimes ResourceTimeline::compute_bound(const Demand& demand) {
 
 EndTimes ResourceTimeline::compute_bound(std::vector<Demand>& demands) {
   std::erase_if(demands, [](const Demand& demand) { return demand.wire_size == 0; });
-  if (!std::ranges::is_sorted(demands, {}, &Demand::start)) {
-    std::ranges::sort(demands, {}, &Demand::start);
-  }
+  DemandQueue queue(demands);
   EndTimes bound;
   std::size_t period_count = 0;
-  for (auto next = demands.begin(); next != demands.end();) {
+  while (!queue.is_empty()) {
     Demand period;
-    Picoseconds finish_time = next->start;
+    Picoseconds finish_time = queue.get_next_start();
     // Each iteration serves the demands that started during the previous one.
-    for (Picoseconds last_start = finish_time; next != demands.end() && next->start <= last_start;
+    for (Picoseconds last_start = finish_time; !queue.is_empty() && queue.get_next_start() <= last_start;
          last_start = add_saturating(finish_time, Picoseconds{-1})) {
       const Demand served = period;
-      for (; next != demands.end() && next->start <= last_start; ++next) {
-        period.merge(*next);
+      for (const Demand& demand : queue.take_demands(last_start)) {
+        period.merge(demand);
       }
       const Picoseconds lead_time = compute_lead_time(period);
       finish_time = served.wire_size != 0 && compute_lead_time(served) == lead_time

@@ -90,17 +90,13 @@ bool FailoverRecorder::begin_slot(std::uint32_t nic_index, std::int64_t slot,
   return time >= pace_start_ && has_complete_records_;
 }
 
-void FailoverRecorder::record_write(const WriteRecord& record) {
-  if (record.outcome == WriteOutcome::kOk) {
-    update_schedule(record.completion_time);
-    if (record.completion_time < std::min(first_fault_start_, pace_start_)) {
-      return;
-    }
+void FailoverRecorder::record_write_times(std::uint32_t nic_index, std::uint32_t write_index,
+                                          WriteTimes times) {
+  ReceiverRecord& record = receivers_[nic_index].record;
+  if (record.writes.empty()) {
+    record.writes.resize(context_.plan->get_incoming_count(record.nic));
   }
-  std::vector<WriteTimes>& writes =
-      receivers_[context_.topology->get_location(record.destination).index].record.writes;
-  writes.resize(context_.plan->get_incoming_count(record.destination));
-  writes.at(record.incoming_index) = {record.post_time, record.placement_time};
+  record.writes.at(write_index) = times;
 }
 
 std::vector<ReceiverRecord> FailoverRecorder::end_step(Picoseconds next_start_time,

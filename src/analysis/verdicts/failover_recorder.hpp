@@ -45,7 +45,8 @@ class FailoverRecorder {
     batch_.entries[position].write_index = write_index;
     batch_.entries[position].size += wire_size;
   }
-  void record_write(const WriteRecord& record);
+  // Call for each write just before end_step, so that a large step keeps no second copy.
+  void record_write_times(std::uint32_t nic_index, std::uint32_t write_index, WriteTimes times);
 
   void prefetch_receiver(std::uint32_t nic_index) const { prefetch_object(receivers_[nic_index]); }
 

@@ -47,7 +47,7 @@ Picoseconds find_last_placement_time(std::span<const ReceiverRecord> records,
   Picoseconds time = start_time;
   for (const ReceiverRecord& record : records) {
     for (const WriteTimes& times : record.writes) {
-      time = std::max(time, times.placement_time);
+      time = times.placement_time == kNever ? time : std::max(time, times.placement_time);
     }
   }
   return time;

@@ -109,7 +109,6 @@ class PlacementSeries {
   std::uint64_t dropped_size_ = 0;
 };
 
-// The default value stands for a write that completed before any window is judged.
 struct WriteTimes {
   Picoseconds post_time{0};
   Picoseconds placement_time{0};

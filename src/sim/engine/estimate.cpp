@@ -50,7 +50,7 @@ constexpr double kBytesPerIncastWrite = 450.0;  // Its record, and the copies th
 // The records for P3 after a fault. Those for the pace include the replay at the step's end.
 constexpr double kRecoveryBytesPerPacket = 0.06;
 constexpr double kPaceBytesPerPacket = 1.0;
-constexpr double kPaceBytesPerWrite = 80.0;
+constexpr double kPaceBytesPerWrite = 96.0;
 constexpr double kBytesPerLeafBin = 32.0;
 constexpr double kBytesPerTotalBin = 200.0;  // The report keeps those of five steps.
 // The results, and then their tree and text for summary.json.
@@ -262,9 +262,7 @@ double estimate_failover_size(const Model& model, std::uint32_t leaf) {
       metrics::has_complete_records(plan) && std::ranges::any_of(faults, [&](const Fault& fault) {
         return metrics::is_judged_failure(fault, model.scenario.fabric);
       });
-  return (faults.empty() ? 0.0
-                         : kRecoveryBytesPerPacket * load.packet_count +
-                               sizeof(metrics::WriteTimes) * write_count) +
+  return (faults.empty() ? 0.0 : kRecoveryBytesPerPacket * load.packet_count) +
          (has_pace ? kPaceBytesPerPacket * load.packet_count + kPaceBytesPerWrite * write_count
                    : 0.0);
 }

@@ -75,7 +75,7 @@ class BasicLeafNics {
           join_write(*state_, halves[index], receiver.get_ledger().get_block_progress(),
                      receiver.get_memory());
       if (record.outcome == WriteOutcome::kOk || record.outcome == WriteOutcome::kCancelled) {
-        recorder_->record_write(record);
+        record_write(receiver, record);
       } else {
         failed_halves_.push_back(halves[index]);
       }
@@ -99,7 +99,7 @@ class BasicLeafNics {
   void finish_step() {
     for (const LeafMessage& message : std::exchange(failed_halves_, {})) {
       Nic& receiver = get_receiver(message);
-      recorder_->record_write(make_final_record(
+      record_write(receiver, make_final_record(
           *state_, message, receiver.get_ledger().get_block_progress(), receiver.get_memory()));
     }
     for (Nic& nic : nics_) {
@@ -107,6 +107,7 @@ class BasicLeafNics {
         return half.has_flag(workload::ReceiverHalf::kJoined);
       }));
       nic.record_endpoint();
+      record_write_times(nic);
       for (const SendLedger::FirstPost& post : nic.get_ledger().list_first_posts()) {
         recorder_->record_first_post(post.nic, post.traffic_block, post.time);
       }
@@ -133,6 +134,22 @@ class BasicLeafNics {
  private:
   Nic& get_receiver(const LeafMessage& message) {
     return nics_[state_->environment->topology->get_location(message.half.destination).index];
+  }
+
+  void record_write(Nic& receiver, const WriteRecord& record) {
+    recorder_->record_write(record);
+    receiver.get_memory().store_post_time(record.incoming_index, record.post_time);
+  }
+
+  void record_write_times(Nic& receiver) {
+    const workload::SimulatedMemory& memory = receiver.get_memory();
+    const auto nic_index = static_cast<std::uint32_t>(&receiver - nics_.data());
+    for (std::uint32_t index = 0; index < memory.get_halves().size(); ++index) {
+      const workload::ReceiverHalf& half = memory.get_halves()[index];
+      recorder_->record_write_times(nic_index, index,
+                                    {memory.get_post_time(index),
+                                     half.is_placed() ? half.get_last_placement_time() : kNever});
+    }
   }
 
   void handle_activation(const LeafMessage& activation) {
