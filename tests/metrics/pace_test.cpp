@@ -81,7 +81,8 @@ class ScriptedFabric {
       receiver.record_placement(destination.index, header, 0, 4096, time + 500ns);
       transfer.missing_size -= 4096;
       if (transfer.missing_size == 0) {
-        receiver.record_write_times(destination.index, write.incoming_index, {write.start, time + 500ns});
+        receiver.record_write_times(destination.index, write.incoming_index,
+                                    {write.start, time + 500ns});
       }
     }
   }

@@ -125,8 +125,8 @@ Recovery measure_all_to_all_tail(const std::vector<NicId>& finished_sources, dou
   }
   for (std::uint32_t index = 0; index < 3; ++index) {
     const NicId source = model.plan.get_incoming_write(0, 0, index).source;
-    recorder.record_write_times(0, index, {0us,
-                 std::ranges::count(finished_sources, source) != 0 ? 300us : 200ms});
+    recorder.record_write_times(
+        0, index, {0us, std::ranges::count(finished_sources, source) != 0 ? 300us : 200ms});
   }
   for (std::uint32_t index = 3; index < model.plan.get_incoming_count(0); ++index) {
     recorder.record_write_times(0, index, {200ms, 250ms});  // Of a dependent block.

@@ -21,7 +21,8 @@ struct RecordList {
   std::vector<WriteRecord> records;
 
   void record_write(const WriteRecord& record) { records.push_back(record); }
-  void record_write_times(std::uint32_t /*nic_index*/, std::uint32_t /*write_index*/, metrics::WriteTimes /*times*/) {}
+  void record_write_times(std::uint32_t /*nic_index*/, std::uint32_t /*write_index*/,
+                          metrics::WriteTimes /*times*/) {}
   void record_first_post(const auto&... /*arguments*/) {}
   RecordList& get_evidence_collector() { return *this; }
   void record_arrival(const auto&... /*arguments*/) {}

@@ -143,7 +143,8 @@ EndTimes ResourceTimeline::compute_bound(std::vector<Demand>& demands) {
     Demand period;
     Picoseconds finish_time = queue.get_next_start();
     // Each iteration serves the demands that started during the previous one.
-    for (Picoseconds last_start = finish_time; !queue.is_empty() && queue.get_next_start() <= last_start;
+    for (Picoseconds last_start = finish_time;
+         !queue.is_empty() && queue.get_next_start() <= last_start;
          last_start = add_saturating(finish_time, Picoseconds{-1})) {
       const Demand served = period;
       for (const Demand& demand : queue.take_demands(last_start)) {

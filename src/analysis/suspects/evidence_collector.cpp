@@ -89,7 +89,8 @@ std::size_t EvidenceCollector::get_uplink_index(std::uint32_t label) const {
 void EvidenceCollector::count_traffic(NicId nic, NicId peer, std::uint16_t label, PlaneMask planes,
                                       bool is_marked) {
   constexpr std::size_t kMaxPendingCount = 256;
-  pending_counts_.push_back({nic, peer, planes, label, counting_period_, is_marked ? counting_period_ : std::uint8_t{0}});
+  pending_counts_.push_back(
+      {nic, peer, planes, label, counting_period_, is_marked ? counting_period_ : std::uint8_t{0}});
   if (pending_counts_.size() == kMaxPendingCount) {
     apply_pending_counts();
   }

@@ -1,7 +1,10 @@
 #include "analysis/suspects/likelihood.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
+
+#include "base/hash.hpp"
 
 namespace spray::suspects {
 namespace {
@@ -21,6 +24,8 @@ constexpr int kMaxHypothesisCount = 3;  // For one component and signal.
 constexpr std::size_t kMinBlurredEventCount = 16;
 // Of the packets that a queue explains, the share of further ones that its bound misses.
 constexpr double kBoundErrorRate = 1e-3;
+constexpr std::size_t kCachedGainsPerEvent = 32;
+constexpr std::size_t kMaxCachedGainCount = 1 << 19;
 
 // The events of a run that are expected without any cause in the model.
 double get_unexplained_count(Signal signal) {
@@ -64,7 +69,11 @@ bool is_possible(const ObservationTable& table, const Population& population) {
 }  // namespace
 
 Likelihood::Likelihood(const ObservationTable& table)
-    : table_(table), survivals_(table.get_events().size(), 1.0) {
+    : table_(table),
+      survivals_(table.get_events().size(), 1.0),
+      max_gains_(survivals_.size(), {.key = UINT64_MAX}),
+      gains_(
+          std::bit_ceil(std::min(kCachedGainsPerEvent * survivals_.size(), kMaxCachedGainCount))) {
   const ComponentId fabric = table.get_components().get_id(ComponentIndex::kFabricSite);
   for (const Event& event : table.get_events()) {
     ++background_[event.signal];
@@ -98,7 +107,11 @@ double Likelihood::get_survival(const Hypothesis& hypothesis, EventId id) const 
 }
 
 double Likelihood::compute_max_gain(EventId id) const {
-  return logs_.compute_log(kMaxProbability / get_probability(id));
+  CachedValue& entry = max_gains_[id];
+  if (const auto key = std::bit_cast<std::uint64_t>(survivals_[id]); entry.key != key) {
+    entry = {key, logs_.compute_log(kMaxProbability / get_probability(id))};
+  }
+  return entry.value;
 }
 
 double Likelihood::add_hypothesis(const Hypothesis& hypothesis) {
@@ -200,6 +213,20 @@ Likelihood::Fit Likelihood::fit_signal(ComponentId component,
     }
   }
   return best;
+}
+
+double Likelihood::compute_gain(ComponentId component, std::span<const ComponentEvent> events,
+                                bool extends_fault) {
+  std::uint64_t key = hash_values(component, extends_fault);
+  for (const ComponentEvent& event : events) {
+    key += mix_bits(mix_bits(std::uint64_t{event.id} + 1) +
+                    std::bit_cast<std::uint64_t>(survivals_[event.id]));
+  }
+  CachedValue& entry = gains_[key & (gains_.size() - 1)];
+  if (entry.key != key) {
+    entry = {key, fit_component(component, events, extends_fault).gain};
+  }
+  return entry.value;
 }
 
 Likelihood::Fit Likelihood::fit_component(ComponentId component,

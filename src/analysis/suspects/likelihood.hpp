@@ -59,8 +59,16 @@ class Likelihood {
   // With `extends_fault`, the model has a fault of the component. Leaves the likelihood as it was.
   [[nodiscard]] Fit fit_component(ComponentId component, std::span<const ComponentEvent> events,
                                   bool extends_fault);
+  // The gain of that fit. A search asks for most of them several times, so they are cached.
+  [[nodiscard]] double compute_gain(ComponentId component, std::span<const ComponentEvent> events,
+                                    bool extends_fault);
 
  private:
+  struct CachedValue {
+    std::uint64_t key = 0;
+    double value = 0.0;
+  };
+
   [[nodiscard]] double get_probability(EventId id) const;
   [[nodiscard]] int count_crossings(const Population& population, EventId id) const;
   // These return at most one hypothesis.
@@ -72,6 +80,8 @@ class Likelihood {
   const ObservationTable& table_;
   BySignal<double> background_{};  // The probability of a signal that has no cause in the model.
   std::vector<double> survivals_;  // By event.
+  mutable std::vector<CachedValue> max_gains_;  // By event. The key is its survival.
+  std::vector<CachedValue> gains_;  // Direct-mapped. The key is a hash of the fit's inputs.
   mutable LogCache logs_;
 };
 

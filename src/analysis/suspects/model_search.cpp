@@ -5,10 +5,8 @@
 #include <numeric>
 #include <queue>
 #include <ranges>
-#include <unordered_map>
 
 #include "analysis/suspects/link_subset.hpp"
-#include "base/portable_math.hpp"
 
 namespace spray::suspects {
 namespace {
@@ -23,27 +21,6 @@ constexpr double kMaxMisfit = 0.7;  // For each event.
 constexpr double kMaxMergeLoss = 1.0;
 // The switches of one index fail together less often than one does.
 constexpr double kSwitchSetCost = 3.0;
-
-std::vector<ComponentEvents> group_events(const ObservationTable& table,
-                                          const Likelihood& likelihood,
-                                          std::span<const EventId> events) {
-  std::vector<ComponentEvents> groups;
-  std::unordered_map<ComponentId, std::size_t> indexes;
-  for (const EventId id : events) {
-    const Event& event = table.get_events()[id];
-    const double max_gain = likelihood.compute_max_gain(id);
-    table.get_components().visit_components(
-        event.route, event.plane, [&](ComponentId component, SideMask sides) {
-          const auto [entry, is_new] = indexes.try_emplace(component, groups.size());
-          if (is_new) {
-            groups.push_back({component, 0.0, {}});
-          }
-          groups[entry->second].max_gain += max_gain;
-          groups[entry->second].events.push_back({id, sides});
-        });
-  }
-  return groups;
-}
 
 // Those whose events overlap in time with those of the one that has the most.
 std::vector<ComponentId> list_concurrent_components(const Model& model) {
@@ -125,7 +102,7 @@ std::vector<ComponentId> ModelSearch::list_rival_parents(ComponentId component) 
 
 double ModelSearch::compute_component_cost(ComponentId component) const {
   const ComponentIndex& components = table_.get_components();
-  return compute_log(components.count_peers(component)) +
+  return logs_.compute_log(components.count_peers(component)) +
          (components.is_switch_set(component) ? kSwitchSetCost : 0.0);
 }
 
@@ -473,10 +450,10 @@ ModelSearch::Alternatives ModelSearch::explain_events(std::span<const EventId> e
   for (const EventId id : events) {
     survivals.push_back(likelihood_.get_survival(id));
   }
-  const std::vector<ComponentEvents> groups = group_events(table_, likelihood_, events);
+  const EventGroups groups(table_, likelihood_, events);
   Alternatives result;
   const std::vector<const ComponentEvents*> added_groups =
-      add_best_groups(groups, restriction, result);
+      add_best_groups(groups.get_groups(), restriction, result);
   // The last one has been fitted with all others.
   for (std::size_t index = 0; index + 1 < added_groups.size(); ++index) {
     const ComponentEvents& group = *added_groups[index];
@@ -504,6 +481,11 @@ Likelihood::Fit ModelSearch::fit_group(const ComponentEvents& group) {
   return fit;
 }
 
+double ModelSearch::compute_group_gain(const ComponentEvents& group) {
+  return likelihood_.compute_gain(group.component, group.events, model_.contains(group.component)) -
+         compute_added_cost(group.component);
+}
+
 void ModelSearch::add_fit(ComponentId component, Likelihood::Fit fit, Alternatives& result) {
   for (const Hypothesis& hypothesis : fit.hypotheses) {
     result.gain += likelihood_.add_hypothesis(hypothesis);
@@ -526,7 +508,7 @@ std::vector<const ComponentEvents*> ModelSearch::add_best_groups(
     if (gain <= 0 || !restriction.is_allowed(group.component)) {
       continue;
     }
-    gain = gain >= restriction.min_single_gain ? fit_group(group).gain : gain;
+    gain = gain >= restriction.min_single_gain ? compute_group_gain(group) : gain;
     if (gain >= restriction.min_single_gain) {
       result.single_gains.emplace_back(group.component, gain);
     }
@@ -543,13 +525,12 @@ std::vector<const ComponentEvents*> ModelSearch::add_best_groups(
                                             [&](double sum, const ComponentEvent& event) {
                                               return sum + likelihood_.compute_max_gain(event.id);
                                             });
-    Likelihood::Fit fit =
-        max_gain <= next_gain / 2 ? Likelihood::Fit{max_gain, {}} : fit_group(group);
-    if (fit.gain <= 0 || fit.gain < next_gain) {
-      queue.emplace(fit.gain, index);
+    const double gain = max_gain <= next_gain / 2 ? max_gain : compute_group_gain(group);
+    if (gain <= 0 || gain < next_gain) {
+      queue.emplace(gain, index);
       continue;
     }
-    add_fit(group.component, std::move(fit), result);
+    add_fit(group.component, fit_group(group), result);
     if (added_groups.empty()) {
       result.first_depth =
           table_.get_components().get_depth(table_.get_components().get_site(group.component));

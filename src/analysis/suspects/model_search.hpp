@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/suspects/likelihood.hpp"
+#include "analysis/suspects/event_groups.hpp"
 
 namespace spray::suspects {
 
@@ -24,13 +24,6 @@ using Model = std::map<ComponentId, std::vector<Hypothesis>>;
 std::vector<EventId> list_events(std::span<const Hypothesis> hypotheses);
 // The one with the most events. Requires at least one.
 const Hypothesis& get_largest_hypothesis(std::span<const Hypothesis> hypotheses);
-
-// Some events on the routes of one component.
-struct ComponentEvents {
-  ComponentId component;
-  double max_gain = 0.0;
-  std::vector<ComponentEvent> events;
-};
 
 // Searches for the model with the highest score, which is its log likelihood less a cost for each
 // component and interval.
@@ -90,6 +83,8 @@ class ModelSearch {
   void add_fit(ComponentId component, Likelihood::Fit fit, Alternatives& result);
   // Its gain is less compute_added_cost.
   [[nodiscard]] Likelihood::Fit fit_group(const ComponentEvents& group);
+  // The same gain, from a cache.
+  [[nodiscard]] double compute_group_gain(const ComponentEvents& group);
   // As compute_component_cost, but 0 if the model has it.
   [[nodiscard]] double compute_added_cost(ComponentId component) const;
   void add_model(Model model);
@@ -119,6 +114,7 @@ class ModelSearch {
   const ObservationTable& table_;
   Likelihood likelihood_;
   Model model_;
+  mutable LogCache logs_;
   std::set<ComponentId> whole_components_;  // They have replaced all their parts, and stay.
   std::multimap<ComponentId, ComponentId> rival_parents_;  // By child.
 };

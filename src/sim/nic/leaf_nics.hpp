@@ -99,8 +99,9 @@ class BasicLeafNics {
   void finish_step() {
     for (const LeafMessage& message : std::exchange(failed_halves_, {})) {
       Nic& receiver = get_receiver(message);
-      record_write(receiver, make_final_record(
-          *state_, message, receiver.get_ledger().get_block_progress(), receiver.get_memory()));
+      record_write(receiver,
+                   make_final_record(*state_, message, receiver.get_ledger().get_block_progress(),
+                                     receiver.get_memory()));
     }
     for (Nic& nic : nics_) {
       SPRAY_CHECK(std::ranges::all_of(nic.get_memory().get_halves(), [](const auto& half) {

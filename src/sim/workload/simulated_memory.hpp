@@ -78,9 +78,13 @@ class SimulatedMemory {
   }
 
   // Once a write's record is final, its post time takes the storage of its first placement time.
-  void store_post_time(std::uint32_t index, Picoseconds time) { first_placement_times_[index] = time; }
+  void store_post_time(std::uint32_t index, Picoseconds time) {
+    first_placement_times_[index] = time;
+  }
   // kNever if the write was not posted. Requires store_post_time for every write of the step.
-  [[nodiscard]] Picoseconds get_post_time(std::uint32_t index) const { return first_placement_times_[index]; }
+  [[nodiscard]] Picoseconds get_post_time(std::uint32_t index) const {
+    return first_placement_times_[index];
+  }
 
   void prefetch_write(std::uint32_t index) const {
     prefetch_line(&halves_[index]);

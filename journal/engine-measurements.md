@@ -1,0 +1,32 @@
+# The cost of the measurements
+
+**Problem.** Metrics, suspects and verdicts took 27 ns a packet in 0.3.0, and the new suspects' search added a serial end to every run.
+
+**Method.** Shares of `perf` samples on a loaded machine without hardware counters. The full main job was profiled for 15 s in its steady state, on 8 threads.
+A second profile, with 32 KiB writes, was divided by time to find the serial phases.
+
+| Steady state at full size | Share |
+| --- | --: |
+| Transport: send 13.4, receive 12.4, ACKs 12.0 | 37.8% |
+| Sorting 12.6, switch ports 8.8, NIC ports 4.6 | 26.0% |
+| Prefetching NIC state 11.2, NIC event loop 7.2 | 18.4% |
+| Exchange between leaves | 8.8% |
+| Suspects 2.8, placement check 1.5, other metrics 1.0, verdicts 0.4 | 5.7% |
+
+Outside the packets, the full size has 80 CPU seconds of set-up (three quarters are page faults) and 70 at the step's end, both parallel. The suspects' search was 6 s on one thread.
+
+| Change | Gain by itself |
+| --- | --- |
+| The links' sampled counters are updated 256 at a time, after a pass of prefetches | 1.52% of the main job's samples to 0.36% (1,024 hosts) |
+| The verdicts take the writes' times from the simulated memory at the step's end. A write's post time reuses the storage of its first placement time | 16 bytes a write, or 1 GiB |
+| A resource's demands are partitioned up to 8 times before they are sorted | The sort was 2.8% of a job of 16 KiB writes |
+| The suspects' search caches the gain of a fit by a hash of its events and their probabilities, and groups events in flat arrays | step.toml's search 4.8 s to 2.6, and the full size's 4.9 s to 2.5, with equal suspects |
+
+The search has three rounds and an assessment, which repeated nearly the same 100,000 fits. The cache halves them, not quarters: once one link of an alternative differs, so do the probabilities behind all later fits.
+What remains is the alternative "a dead leaf is all its links", fitted to 12,000 events. Fewer events for each switch and epoch would cut that, but need a survey with sampled logs. Not tried.
+
+## Rejected on paper
+
+- **One NIC run a window, exactly.** A NIC's second half needs the first half of every NIC of its leaf that can send to it. Any of them can, if only a control packet, so no order of the NICs avoids the second load of their state.
+- **A window that counts the NIC's latency.** ACKs have no fetch, so typical hardware would get 4.6 us, not 5.2: 13% fewer windows, and none with ideal hardware.
+- **Threads within a leaf.** The planes' ports are independent, but are only a third of the work. The NICs share the stripe table, the recorder and the output buffers.
