@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "cluster/cluster_testing.hpp"
+#include "cluster/exchange/parcel_codec.hpp"
 #include "fuzz/scenario_generator.hpp"
 #include "scenario/parser.hpp"
 
@@ -25,13 +28,14 @@ TEST(BatchCodecTest, RestoresEveryBatchOfRandomScenarios) {
     BatchEncoder encoder;
     BatchDecoder decoder(model);
     visit_remote_batches(model, [&](const engine::Batch& batch) {
+      encoder.clear_output();
+      decoder.release_batches();
       const ByteSpan bytes = encoder.encode_batch(model, batch);
-      Bytes parcel(bytes.begin(), bytes.end());
-      parcel.insert(parcel.end(), bytes.begin(), bytes.end());
-      const auto decoded_batches = decoder.decode_batches(std::array{ByteSpan(parcel)});
+      const auto decoded_batches =
+          decoder.decode_batches(batch.destination_leaf, std::array{bytes, bytes});
       ASSERT_EQ(decoded_batches.size(), 2);
-      ASSERT_TRUE(dump_batch(decoded_batches[0]) == dump_batch(batch)) << "seed " << seed;
-      ASSERT_TRUE(dump_batch(decoded_batches[1]) == dump_batch(batch)) << "seed " << seed;
+      ASSERT_TRUE(dump_batch(*decoded_batches[0]) == dump_batch(batch)) << "seed " << seed;
+      ASSERT_TRUE(dump_batch(*decoded_batches[1]) == dump_batch(batch)) << "seed " << seed;
       attachment_count += batch.attachments.size();
       loss_notice_count += batch.loss_notices.size();
     });
@@ -69,8 +73,42 @@ TEST(BatchCodecTest, RestoresFieldsThatDefeatEveryPrediction) {
   batch.packets = packets;
   BatchEncoder encoder;
   const ByteSpan bytes = encoder.encode_batch(model, batch);
-  EXPECT_TRUE(dump_batch(BatchDecoder(model).decode_batches(std::array{bytes}).front()) ==
+  EXPECT_TRUE(dump_batch(*BatchDecoder(model).decode_batches(1, std::array{bytes}).front()) ==
               dump_batch(batch));
+}
+
+TEST(ParcelCodecTest, EachLeafGetsItsBatchesFromEarlyAndLateParcels) {
+  const engine::Model model(parse_scenario(R"(
+      fabric = {hosts = 8, nics_per_leaf = 16}
+      traffic = [{pattern = "all-to-all", size = "64KiB"}])"));
+  const std::vector<std::uint32_t> leaf_owners{1, 0, 0, 1};
+  constexpr std::size_t kMinEarlySize = 1000;
+  ParcelWriter writer(model, leaf_owners, 2);
+  std::vector<Parcel> parcels;
+  std::multiset<std::uint64_t> expected_dumps;
+  visit_remote_batches(model, [&](const engine::Batch& batch) {
+    expected_dumps.insert(compute_checksum(dump_batch(batch)));
+    for (const Parcel& parcel : writer.add_batches({&batch, 1}, kMinEarlySize)) {
+      EXPECT_GE(parcel.contents.size(), kMinEarlySize);
+      EXPECT_EQ(parcel.destination, leaf_owners[batch.destination_leaf]);
+      parcels.push_back(parcel);
+    }
+  });
+  EXPECT_GT(parcels.size(), 2);
+  std::ranges::move(writer.take_parcels(), std::back_inserter(parcels));
+  EXPECT_TRUE(writer.take_parcels().empty());
+
+  ParcelReader reader(model, 2);
+  std::multiset<std::uint64_t> dumps;
+  for (const std::uint32_t leaf : reader.set_parcels(parcels)) {
+    for (auto batches = reader.take_batches(leaf, leaf % 2); !batches.empty();
+         batches = reader.take_batches(leaf, leaf % 2)) {
+      for (const engine::Batch* batch : batches) {
+        dumps.insert(compute_checksum(dump_batch(*batch)));
+      }
+    }
+  }
+  EXPECT_TRUE(dumps == expected_dumps);
 }
 
 TEST(BatchCodecTest, PacksAnAllToAllIntoAQuarterOfItsSizeInMemory) {

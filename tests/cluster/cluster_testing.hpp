@@ -7,6 +7,7 @@
 #include "net/channel/serialization.hpp"
 #include "sim/engine/partition.hpp"
 #include "sim/engine/step_controller.hpp"
+#include "support/stored_batches.hpp"
 
 namespace spray::cluster {
 
@@ -21,25 +22,24 @@ inline Bytes make_bytes(std::size_t size, std::uint64_t seed) {
 // Runs `model` with one partition for each leaf, and shows `visit_batch` every batch between them.
 template <typename Function>
 void visit_remote_batches(const engine::Model& model, Function visit_batch) {
+  test::StoredBatches batches(/*reverses_packets=*/false);
   std::vector<std::unique_ptr<engine::Partition>> partitions;
   partitions.reserve(model.topology.get_leaf_count());
   for (std::uint32_t leaf = 0; leaf < model.topology.get_leaf_count(); ++leaf) {
-    partitions.push_back(std::make_unique<engine::Partition>(model, std::span(&leaf, 1), 1));
+    partitions.push_back(
+        std::make_unique<engine::Partition>(model, std::span(&leaf, 1), 1, batches.make_loader()));
   }
   engine::StepController controller(model.scenario);
   for (auto command = controller.plan_round(); command.kind < engine::RoundKind::kFinished;
        command = controller.plan_round()) {
-    std::vector<engine::Batch> batches;
     engine::RoundStatus status;
     for (const auto& partition : partitions) {
-      status.merge(partition->run_round(command, [&](std::span<const engine::Batch> emitted) {
-        batches.insert(batches.end(), emitted.begin(), emitted.end());
-      }));
+      status.merge(partition->run_round(command, batches.make_handler()));
     }
-    for (const engine::Batch& batch : batches) {
+    batches.finish_round([&](const engine::Batch& batch) {
       visit_batch(batch);
-      partitions[batch.destination_leaf]->add_inbound(batch);
-    }
+      partitions[batch.destination_leaf]->expect_inbound(batch.destination_leaf);
+    });
     controller.handle_status(status);
   }
 }

@@ -7,9 +7,9 @@
 
 #include "cluster/cluster_testing.hpp"
 #include "cluster/coordinator/run_directory.hpp"
-#include "cluster/exchange/batch_codec.hpp"
 #include "cluster/exchange/detour_router.hpp"
 #include "cluster/exchange/exchange.hpp"
+#include "cluster/exchange/parcel_codec.hpp"
 #include "cluster/protocol/peer_messages.hpp"
 #include "fuzz/scenario_generator.hpp"
 #include "net/channel/frame.hpp"
@@ -94,21 +94,25 @@ TEST_F(DecoderFuzzTest, AcceptedBatchesStayInsideTheFabric) {
     Scenario scenario = fuzz::generate_scenario(seed);
     scenario.job.payload = seed == 3 ? PayloadMode::kBytes : PayloadMode::kSynthetic;
     const engine::Model model(scenario);
-    BatchEncoder encoder;
+    const std::vector<std::uint32_t> leaf_owners(model.topology.get_leaf_count());
+    ParcelWriter writer(model, leaf_owners, 1);
     std::vector<Bytes> corpus{Bytes{}};
     visit_remote_batches(model, [&](const engine::Batch& batch) {
-      const ByteSpan bytes = encoder.encode_batch(model, batch);
-      corpus.emplace_back(bytes.begin(), bytes.end());
+      corpus.push_back(*writer.add_batches({&batch, 1}, 0).at(0).storage);
     });
-    BatchDecoder decoder(model);
+    const auto check_batch = [&](const engine::Batch& batch) {
+      for (const fabric::Packet& packet : batch.packets) {
+        ASSERT_LT(packet.stripe, batch.stripes.size());
+        ASSERT_LT(packet.plane, scenario.fabric.plane_count);
+        ASSERT_LT(packet.port, scenario.fabric.spine_count);
+        ASSERT_LT(batch.stripes[packet.stripe].header.destination, scenario.fabric.get_nic_count());
+      }
+    };
+    ParcelReader reader(model, 1);
     const int accepted_count = count_accepted_mutants(corpus, [&](const Bytes& input) {
-      for (const engine::Batch& batch : decoder.decode_batches(std::array{ByteSpan(input)})) {
-        for (const fabric::Packet& packet : batch.packets) {
-          ASSERT_LT(packet.stripe, batch.stripes.size());
-          ASSERT_LT(packet.plane, scenario.fabric.plane_count);
-          ASSERT_LT(packet.port, scenario.fabric.spine_count);
-          ASSERT_LT(batch.stripes[packet.stripe].header.destination,
-                    scenario.fabric.get_nic_count());
+      for (const std::uint32_t leaf : reader.set_parcels({{0, input}})) {
+        for (const engine::Batch* batch : reader.take_batches(leaf, 0)) {
+          check_batch(*batch);
         }
       }
     });
@@ -161,7 +165,9 @@ TEST_F(DecoderFuzzTest, AnExchangeRefusesMessagesOutsideItsGrid) {
                                   },
                                   [](const std::vector<Bytes>&) { return Bytes{}; },
                                   {}};
-  Exchange(routing, 0, handlers).submit_round({{}, {{1, make_bytes(3, 1)}, {4, {}}, {2, {}}}});
+  Exchange source(routing, 0, handlers);
+  source.submit_parcels({{1, make_bytes(3, 2)}});
+  source.submit_round({{}, {{1, make_bytes(3, 1)}, {4, {}}, {2, {}}}});
   corpus.push_back(serialize_values(HopHeader{0, 0, 2, 0}));  // A request for a copy.
   const auto handle_input = [&](const Bytes& input) {
     Exchange exchange(routing, 1, handlers);

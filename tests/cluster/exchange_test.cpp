@@ -32,8 +32,10 @@ class ExchangeNetwork {
   static constexpr Milliseconds kStallDuration = std::chrono::hours{1};
 
   explicit ExchangeNetwork(const Routing& routing,
-                           std::map<RankPair, Milliseconds> link_delays = {})
+                           std::map<RankPair, Milliseconds> link_delays = {},
+                           bool sends_early_parcels = false)
       : routing_(routing),
+        sends_early_parcels_(sends_early_parcels),
         link_delays_(std::move(link_delays)),
         finished_round_counts_(routing.owner_count) {
     for (std::uint32_t rank = 0; rank < routing.get_rank_count(); ++rank) {
@@ -97,9 +99,13 @@ class ExchangeNetwork {
     const std::uint32_t round = finished_round_counts_[rank];
     RoundData data{serialize_values(hash_values(round, rank)), {}};
     for (std::uint32_t destination = 0; destination < routing_.owner_count; ++destination) {
-      data.parcels.push_back({destination, serialize_values(round, rank, destination)});
+      data.parcels.emplace_back(destination, serialize_values(round, rank, destination));
     }
     if (round < kRoundCount) {
+      while (sends_early_parcels_ && data.parcels.size() > round) {
+        exchanges_[rank].submit_parcels({data.parcels.back()});
+        data.parcels.pop_back();
+      }
       routers_[rank].submit_round(std::move(data));
     }
   }
@@ -115,7 +121,7 @@ class ExchangeNetwork {
     std::vector<Bytes> contents;
     contents.reserve(result.parcels.size());
     for (const Parcel& parcel : result.parcels) {
-      contents.push_back(parcel.contents);
+      contents.emplace_back(parcel.contents.begin(), parcel.contents.end());
     }
     last_result_time_ = time_;
     EXPECT_LT(time_, kStallDuration);
@@ -124,6 +130,7 @@ class ExchangeNetwork {
   }
 
   Routing routing_;
+  bool sends_early_parcels_;
   std::map<RankPair, Milliseconds> link_delays_;
   std::deque<Exchange> exchanges_;
   std::deque<DetourRouter> routers_;
@@ -162,6 +169,49 @@ TEST(ExchangeTest, DeliversEveryParcelOnceInEveryLayout) {
       ExchangeNetwork(plan_dragonfly_with_relays(owner_count, idle_count)).run_rounds();
     }
   }
+}
+
+TEST(ExchangeTest, DeliversEarlyParcelsOnceBesideAStalledLink) {
+  for (const Routing& routing :
+       {plan_routing(5, RoutingMode::kDirect), plan_routing(27, RoutingMode::kCube),
+        plan_dragonfly_with_relays(24, 18)}) {
+    for (const std::uint32_t peer : routing.list_neighbors(1)) {
+      ExchangeNetwork(routing, {{{1, peer}, ExchangeNetwork::kStallDuration}},
+                      /*sends_early_parcels=*/true)
+          .run_rounds();
+    }
+  }
+}
+
+TEST(ExchangeTest, DoesNotMixThePartsOfTwoReplicas) {
+  const Routing routing = plan_routing(2, RoutingMode::kDirect);
+  std::vector<Bytes> messages;
+  std::optional<RoundData> result;
+  const ExchangeHandlers handlers{[&](const std::vector<HopMessage>& sent_messages) {
+                                    messages.push_back(*sent_messages.at(0).contents);
+                                  },
+                                  sum_summaries, [&](RoundData data) { result = std::move(data); }};
+  const Bytes summary = serialize_values(std::uint64_t{1});
+  const std::array<Parcel, 2> parcels{{{1, Bytes(1)}, {1, Bytes(2)}}};
+  for (const std::uint32_t replica : {0, 1}) {
+    Exchange source(routing, 0, handlers, 0, replica);
+    source.submit_parcels({parcels[replica]});
+    source.submit_round({summary, {parcels[1 - replica]}});
+  }
+  Exchange target(routing, 1, handlers);
+  target.submit_round({summary, {}});
+
+  target.handle_message(messages[0]);
+  target.handle_message(messages[3]);
+  target.handle_message(messages[3]);
+  EXPECT_FALSE(result);
+  target.handle_message(messages[2]);
+
+  std::vector<std::size_t> sizes;
+  for (const Parcel& parcel : result.value_or(RoundData{}).parcels) {
+    sizes.push_back(parcel.contents.size());
+  }
+  EXPECT_THAT(sizes, ::testing::UnorderedElementsAre(1, 2));
 }
 
 TEST(DetourTest, SendsNoCopyWithoutAStall) {
@@ -235,6 +285,18 @@ TEST(RoutingTest, TheLeastBusyOwnersOfADragonflyRelay) {
             (std::vector<std::vector<std::uint32_t>>{{12, 8}, {13, 1}, {10, 6}, {3, 11}}));
   EXPECT_EQ(plan.get_owner(12).member, 14);
   EXPECT_EQ(plan.get_owner(13).member, 15);
+}
+
+TEST(RoutingTest, ManyBytesOrThreadsFavorDirectRouting) {
+  const auto count_hops = [](std::uint32_t owner_count, const OwnerProfile& owner) {
+    return plan_routing(owner_count, RoutingMode::kAuto, owner).get_hop_count();
+  };
+  EXPECT_EQ(count_hops(16, {}), 1);
+  EXPECT_EQ(count_hops(32, {}), 2);
+  EXPECT_EQ(count_hops(32, {.round_size = 2.7e6}), 1);
+  EXPECT_EQ(count_hops(64, {.thread_count = 8}), 1);
+  EXPECT_EQ(count_hops(128, {.round_size = 0.7e6}), 2);
+  EXPECT_EQ(count_hops(512, {.round_size = 0.2e6}), 3);
 }
 
 TEST(RoutingTest, EveryOwnerCountHasAValidShapeWithFewNeighbors) {

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include <latch>
+#include <set>
+#include <thread>
 
 #include "cluster/cluster_testing.hpp"
 #include "net/channel/mailbox.hpp"
@@ -41,6 +43,62 @@ TEST(NetworkTest, CarriesAMessageOfManyFrames) {
   const Bytes message = make_bytes(3'500'000, 1);
   const Credentials credentials = make_credentials("secret");
   EXPECT_TRUE(EchoServer(credentials).request_echo(credentials, message) == message);
+}
+
+TEST(NetworkTest, BulkChannelsKeepTheirOrderAndTheirHandlersThread) {
+  constexpr std::size_t kMessageCount = 60;
+  constexpr std::size_t kChannelCount = 3;
+  const test::Deadline deadline;
+  const auto make_message = [](std::size_t index) { return make_bytes(1 + index * 2000, index); };
+  Mailbox<std::string> close_descriptions;
+  std::thread::id server_thread;
+  Network server(make_credentials("secret"), has_free_memory, 2);
+  const Address address =
+      server.listen_at({"127.0.0.1", 0}, [&](const ChannelPointer& channel, Bytes first_message) {
+        server_thread = std::this_thread::get_id();
+        channel->send_message(std::move(first_message));
+        channel->set_handlers({.handle_message =
+                                   [&, channel](Bytes message) {
+                                     EXPECT_EQ(std::this_thread::get_id(), server_thread);
+                                     if (message == make_message(kMessageCount)) {
+                                       throw RunError("refused");
+                                     }
+                                     channel->send_message(std::move(message));
+                                   },
+                               .handle_close =
+                                   [&](CloseReason, const std::string& description) {
+                                     close_descriptions.push_value(description);
+                                   },
+                               .is_bulk = true});
+      });
+  std::array<ChannelPointer, kChannelCount> channels;
+  std::array<std::size_t, kChannelCount> echo_counts{};
+  Network client(make_credentials("secret"), has_free_memory, 2);
+  client.post_task([&] {
+    for (std::size_t index = 0; index < kChannelCount; ++index) {
+      const auto handle_echo = [&, index](const Bytes& message) {
+        EXPECT_TRUE(message == make_message(echo_counts[index]++));
+        channels[index]->send_message(make_message(echo_counts[index]));
+      };
+      const auto handle_close = [&, index](CloseReason, const std::string&) {
+        close_descriptions.push_value(std::to_string(echo_counts[index]));
+      };
+      channels[index] = client.connect_to(
+          address, {},
+          {.handle_message = handle_echo, .handle_close = handle_close, .is_bulk = true});
+      channels[index]->send_message(make_message(0));
+    }
+  });
+
+  std::multiset<std::string> descriptions;
+  while (descriptions.size() < 2 * kChannelCount) {
+    descriptions.insert(close_descriptions.wait_for_value({}).value_or(""));
+  }
+
+  EXPECT_EQ(descriptions.count("refused"), kChannelCount);
+  EXPECT_EQ(descriptions.count(std::to_string(kMessageCount)), kChannelCount);
+  client.stop_thread();
+  channels = {};
 }
 
 TEST(NetworkTest, RefusesAnotherSecretOrBuildAndKeepsServing) {

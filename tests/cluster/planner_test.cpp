@@ -12,6 +12,16 @@ namespace {
 using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 
+TEST(AssignmentTest, AFasterWorkerGetsNoLeafThatWouldRunAloneAfterItsOthers) {
+  const std::vector<LeafDemand> leaves(32);
+  const std::vector<WorkerCapacity> workers{{1.3, 8, 0}, {1.0, 8, 0}};
+
+  const Assignment assignment = assign_leaves(leaves, workers).value_or(Assignment{});
+
+  EXPECT_EQ(std::ranges::count(assignment.leaf_workers, 0U), 16);
+  EXPECT_EQ(assignment.makespan, 2.0);
+}
+
 // Worker i is on machine i, with disk i, and has the memory for three leaves.
 class PlannerTest : public ::testing::Test {
  protected:

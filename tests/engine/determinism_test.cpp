@@ -201,6 +201,18 @@ TEST(DeterminismTest, LeavesMoveBetweenPartitionsAtAnyRound) {
   check_random_scenarios(3'000'000, 100, check);
 }
 
+TEST(DeterminismTest, SavingTheLeavesChangesNoResult) {
+  check_random_scenarios(3'100'000, 20, [](const Scenario& scenario) {
+    PartitionedRun run(scenario, 3);
+    for (std::uint64_t round = 1; run.run_round(); ++round) {
+      if (hash_values(scenario.seed, round) % (2 + round / 8) == 0) {
+        run.save_state();
+      }
+    }
+    expect_same_results(run.get_summary(), run_staged(scenario));
+  });
+}
+
 std::vector<std::byte> serialize_status(const PartitionedRun& run) {
   RoundStatus status = run.get_controller().get_status();
   std::vector<std::byte> bytes;

@@ -5,21 +5,6 @@
 
 namespace spray::engine {
 
-// Reverses the packets, because their order in a batch must not matter.
-PartitionedRun::BatchCopy::BatchCopy(const Batch& original)
-    : stripes(original.stripes.begin(), original.stripes.end()),
-      packets(original.packets.rbegin(), original.packets.rend()),
-      attachments(original.attachments.begin(), original.attachments.end()),
-      loss_notices(original.loss_notices.begin(), original.loss_notices.end()),
-      messages(original.messages.begin(), original.messages.end()),
-      batch{original.source_leaf,
-            original.destination_leaf,
-            stripes,
-            packets,
-            attachments,
-            loss_notices,
-            messages} {}
-
 PartitionedRun::PartitionedRun(const Scenario& scenario, std::uint32_t partition_count)
     : model_(scenario), controller_(model_.scenario) {
   create_partitions(partition_count);
@@ -33,7 +18,8 @@ void PartitionedRun::create_partitions(std::uint32_t partition_count) {
          leaf += partition_count) {
       leaves.push_back(leaf);
     }
-    partitions_.push_back(std::make_unique<Partition>(model_, leaves, /*thread_count=*/1));
+    partitions_.push_back(
+        std::make_unique<Partition>(model_, leaves, /*thread_count=*/1, batches_.make_loader()));
   }
 }
 
@@ -43,29 +29,23 @@ bool PartitionedRun::run_round() {
     summary_.is_stuck = command.kind == RoundKind::kStuck;
     return false;
   }
-  std::deque<BatchCopy> outbound;
   RoundStatus status;
   for (const auto& partition : partitions_) {
-    status.merge(partition->run_round(command, [&](std::span<const Batch> batches) {
-      for (const Batch& batch : batches) {
-        outbound.emplace_front(batch);
-      }
-    }));
+    status.merge(partition->run_round(command, batches_.make_handler()));
     for (const metrics::ResultChunk& chunk : partition->take_results()) {
       summary_.add_chunk(model_, chunk);
     }
   }
-  inbound_ = std::move(outbound);
-  for (const BatchCopy& copy : inbound_) {
-    get_owner(copy.batch.destination_leaf).add_inbound(copy.batch);
-  }
+  batches_.finish_round([this](const Batch& batch) {
+    get_owner(batch.destination_leaf).expect_inbound(batch.destination_leaf);
+  });
   controller_.handle_status(status);
   summary_.packets = status.packets;
   ++summary_.round_count;
   return true;
 }
 
-void PartitionedRun::move_leaves(std::uint32_t partition_count) {
+std::vector<std::byte> PartitionedRun::save_state() {
   std::vector<std::byte> state;
   state.reserve(sizeof(controller_));  // Avoids a false -Wstringop-overflow of GCC 12.
   ArchiveWriter writer(state);
@@ -73,6 +53,11 @@ void PartitionedRun::move_leaves(std::uint32_t partition_count) {
   for (std::uint32_t leaf = 0; leaf < model_.topology.get_leaf_count(); ++leaf) {
     get_owner(leaf).save_leaf(leaf, writer);
   }
+  return state;
+}
+
+void PartitionedRun::move_leaves(std::uint32_t partition_count) {
+  const std::vector<std::byte> state = save_state();
   create_partitions(partition_count);
   controller_ = StepController(model_.scenario);
   ArchiveReader reader(state);

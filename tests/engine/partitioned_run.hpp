@@ -2,13 +2,13 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <vector>
 
 #include "engine/run_summary.hpp"
 #include "sim/engine/partition.hpp"
 #include "sim/engine/step_controller.hpp"
+#include "support/stored_batches.hpp"
 
 namespace spray::engine {
 
@@ -19,7 +19,9 @@ class PartitionedRun {
 
   // Returns false once the run is over.
   bool run_round();
-  // Saves every leaf and the controller, and restores them into `partition_count` new partitions.
+  // Of every leaf and the controller.
+  std::vector<std::byte> save_state();
+  // Saves the state, and restores it into `partition_count` new partitions.
   void move_leaves(std::uint32_t partition_count);
 
   [[nodiscard]] Model& get_model() { return model_; }
@@ -27,17 +29,6 @@ class PartitionedRun {
   [[nodiscard]] const RunSummary& get_summary() const { return summary_; }
 
  private:
-  struct BatchCopy {
-    explicit BatchCopy(const Batch& original);
-
-    std::vector<transport::Stripe> stripes;
-    std::vector<fabric::Packet> packets;
-    std::vector<fabric::Attachment> attachments;
-    std::vector<fabric::LossNotice> loss_notices;
-    std::vector<nic::LeafMessage> messages;
-    Batch batch;
-  };
-
   void create_partitions(std::uint32_t partition_count);
   [[nodiscard]] Partition& get_owner(std::uint32_t leaf) {
     return *partitions_[leaf % partitions_.size()];
@@ -45,8 +36,8 @@ class PartitionedRun {
 
   Model model_;
   StepController controller_;
+  test::StoredBatches batches_{/*reverses_packets=*/true};
   std::vector<std::unique_ptr<Partition>> partitions_;
-  std::deque<BatchCopy> inbound_;
   RunSummary summary_;
 };
 

@@ -61,7 +61,7 @@ class AssignmentBuilder {
 
   std::vector<double> assign_all_leaves(std::span<const std::uint32_t> leaf_workers) {
     std::vector<double> times(workers_.size());
-    for (std::uint32_t leaf = 0; leaf < leaf_workers.size(); ++leaf) {
+    for (const std::uint32_t leaf : leaf_order_) {
       times[leaf_workers[leaf]] = estimate_times(leaf_workers[leaf], leaf).first;
       assign_leaf(leaf, leaf_workers[leaf]);
     }
@@ -71,7 +71,9 @@ class AssignmentBuilder {
  private:
   struct Usage {
     double total_load = 0.0;
-    double max_load = 0.0;
+    double max_thread_load = 0.0;
+    std::vector<double>
+        thread_loads;  // Of the threads that have a leaf; a heap with the least first.
     std::uint64_t memory_size = 0;
   };
 
@@ -83,14 +85,20 @@ class AssignmentBuilder {
     return usages_[worker].memory_size + leaves_[leaf].memory_size <= workers_[worker].memory_size;
   }
 
-  // The time of `worker` with `leaf` added, given that a leaf runs on one thread; then, to break
-  // ties, the time if the load spread evenly over the threads.
+  [[nodiscard]] double get_min_thread_load(std::uint32_t worker) const {
+    const std::vector<double>& loads = usages_[worker].thread_loads;
+    return loads.size() < workers_[worker].thread_count ? 0.0 : loads.front();
+  }
+
+  // The time of `worker` with `leaf` added, given that a leaf runs on one thread: 17 equal leaves
+  // take 8 threads as long as 24. Then, to break ties, the time if the load spread evenly.
   [[nodiscard]] std::pair<double, double> estimate_times(std::uint32_t worker,
                                                          std::uint32_t leaf) const {
+    const Usage& usage = usages_[worker];
     const double load = leaves_[leaf].load;
-    const double mean_load = (usages_[worker].total_load + load) / workers_[worker].thread_count;
     const double speed = workers_[worker].thread_speed;
-    return {std::max({mean_load, usages_[worker].max_load, load}) / speed, mean_load / speed};
+    return {std::max(usage.max_thread_load, get_min_thread_load(worker) + load) / speed,
+            (usage.total_load + load) / workers_[worker].thread_count / speed};
   }
 
   void assign_leaf(std::uint32_t leaf, std::uint32_t worker) {
@@ -98,7 +106,14 @@ class AssignmentBuilder {
     assignment_.makespan = std::max(assignment_.makespan, estimate_times(worker, leaf).first);
     Usage& usage = usages_[worker];
     usage.total_load += leaves_[leaf].load;
-    usage.max_load = std::max(usage.max_load, leaves_[leaf].load);
+    const double thread_load = get_min_thread_load(worker) + leaves_[leaf].load;
+    if (usage.thread_loads.size() == workers_[worker].thread_count) {
+      std::ranges::pop_heap(usage.thread_loads, std::greater{});
+      usage.thread_loads.pop_back();
+    }
+    usage.thread_loads.push_back(thread_load);
+    std::ranges::push_heap(usage.thread_loads, std::greater{});
+    usage.max_thread_load = std::max(usage.max_thread_load, thread_load);
     usage.memory_size += leaves_[leaf].memory_size;
   }
 

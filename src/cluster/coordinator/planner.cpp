@@ -1,6 +1,7 @@
 #include "cluster/coordinator/planner.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <numeric>
 
@@ -34,6 +35,9 @@ constexpr double kCoordinatorSlowdownPerWorker = 0.002;
 
 // Once owners are measured, the benchmark has to promise clearly more for a spare to replace one.
 constexpr double kUnmeasuredSpeedFactor = 0.85;
+
+// Of a data packet between two owners, with its share of the ACKs.
+constexpr double kSentBytesPerPacket = 7.0;
 
 constexpr std::size_t kWorkersPerSpare = 64;
 constexpr double kMaxSpareSlowdown = 1.15;  // Of the slowest owner's computing.
@@ -125,10 +129,17 @@ std::pair<std::vector<std::uint32_t>, std::uint32_t> rank_workers(
 RunDemand estimate_run_demand(const engine::Model& model) {
   RunDemand demand{
       {}, engine::estimate_model_memory_size(model), engine::estimate_thread_memory_size(model)};
+  const FabricConfig& fabric = model.scenario.fabric;
+  const double max_round_packet_count = Seconds(engine::get_window_duration(fabric)) /
+                                        Seconds(model.network.full_packet_duration) *
+                                        fabric.plane_count * fabric.nics_per_leaf;
   for (std::uint32_t leaf = 0; leaf < model.topology.get_leaf_count(); ++leaf) {
     demand.leaves.push_back({std::max(1.0, engine::estimate_leaf_load(model, leaf)),
                              engine::estimate_leaf_memory_size(model, leaf),
                              {}});
+    // The load counts a packet at both ends.
+    demand.round_size +=
+        kSentBytesPerPacket * std::min(max_round_packet_count, demand.leaves.back().load / 2);
   }
   return demand;
 }
@@ -231,7 +242,9 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   Plan plan;
   plan.epoch = generate_id();
   plan.run_id = run_id_;
-  plan.routing = plan_routing(owner_count, policy_.routing_mode);
+  plan.routing = plan_routing(owner_count, policy_.routing_mode,
+                              {demand_.round_size / owner_count,
+                               workers[order[owner_count / 2]]->description.thread_count});
   std::vector<std::uint32_t> ranks(workers.size());
   for (const std::uint32_t index : order) {
     ranks[index] = static_cast<std::uint32_t>(plan.members.size());
@@ -318,16 +331,19 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
     const std::uint64_t memory_size = description.memory_size / sharing_count;
     const std::uint64_t reserved_size =
         demand_.process_memory_size + description.thread_count * demand_.thread_memory_size;
+    // The coordinator shares only one of its machine's cores, whose speed is unknown.
+    const double coordinator_share =
+        description.thread_speed == 0.0 ? 1.0 / description.thread_count : 0.0;
     const double benchmark_speed =
-        std::clamp(description.thread_speed / median_speed, kMinRelativeSpeed, kMaxRelativeSpeed) *
+        (description.thread_speed == 0.0 ? std::lerp(1.0, kMinRelativeSpeed, coordinator_share)
+                                         : std::clamp(description.thread_speed / median_speed,
+                                                      kMinRelativeSpeed, kMaxRelativeSpeed)) *
         (has_measurements ? kUnmeasuredSpeedFactor : 1.0);
     const double slowdown =
         1.0 +
         (worker->measured_speed ? latency_weight : kSlowdownPerStealShare) *
             description.steal_share +
-        (description.thread_speed == 0.0
-             ? kCoordinatorSlowdownPerWorker * static_cast<double>(workers.size())
-             : 0.0);
+        coordinator_share * kCoordinatorSlowdownPerWorker * static_cast<double>(workers.size());
     const double speed = worker->measured_speed.value_or(benchmark_speed) / slowdown;
     capacities.push_back({is_uniform ? 1.0 : speed, description.thread_count,
                           memory_size - std::min(memory_size, reserved_size)});

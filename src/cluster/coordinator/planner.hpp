@@ -16,6 +16,7 @@ struct RunDemand {
   std::vector<LeafDemand> leaves;  // Without preferred workers.
   std::uint64_t process_memory_size = 0;
   std::uint64_t thread_memory_size = 0;
+  double round_size = 0.0;  // Bytes that all leaves send in a round at full traffic.
 };
 
 RunDemand estimate_run_demand(const engine::Model& model);

@@ -31,11 +31,10 @@ ByteSpan BatchEncoder::encode_batch(const engine::Model& model, const engine::Ba
   const std::size_t max_size =
       kMaxBatchHeaderSize + batch.stripes.size() * StripeFormat::kMaxStripeSize +
       batch.packets.size() * StripeFormat::kMaxPacketSize + 2 * batch.messages.size_bytes();
-  output_.resize(std::max(output_.size(), max_size));
+  const std::size_t offset = output_.size();
   const bool has_extras = !batch.attachments.empty() || !batch.loss_notices.empty();
-  BitWriter writer(output_.data());
+  BitWriter writer(output_.reserve_tail(max_size));
   writer.transfer_number(batch.source_leaf, kLeafOrder);
-  writer.transfer_number(batch.destination_leaf, kLeafOrder);
   writer.transfer_number(batch.stripes.size(), kCountOrder);
   writer.transfer_flag(has_extras);
   StripeFormat format(model, batch.source_leaf, batch.destination_leaf);
@@ -57,49 +56,42 @@ ByteSpan BatchEncoder::encode_batch(const engine::Model& model, const engine::Ba
   for (const nic::LeafMessage& message : batch.messages) {
     writer.transfer_correction(message, last_message);
   }
-  const auto size = static_cast<std::size_t>(writer.get_end() - output_.data());
-  if (!has_extras) {
-    return ByteSpan(output_).first(size);
+  output_.set_end(writer.get_end());
+  if (has_extras) {
+    ArchiveWriter archive([this](ByteSpan bytes) { output_.append(bytes); });
+    append_elements(batch.attachments, archive);
+    append_elements(batch.loss_notices, archive);
   }
-  output_.resize(size);
-  ArchiveWriter archive(output_);
-  append_elements(batch.attachments, archive);
-  append_elements(batch.loss_notices, archive);
-  return output_;
+  return get_output().subspan(offset);
 }
 
-std::span<const engine::Batch> BatchDecoder::decode_batches(std::span<const ByteSpan> parcels) {
-  batches_.clear();
+std::span<const engine::Batch* const> BatchDecoder::decode_batches(
+    std::uint32_t destination_leaf, std::span<const ByteSpan> inputs) {
+  batches_.assign(inputs.size(), {});
+  results_.clear();
   stripes_.clear();
   packets_.clear();
-  messages_.clear();
-  extras_.clear();
-  for (ByteSpan parcel : parcels) {
-    while (!parcel.empty()) {
-      parcel = decode_batch(parcel);
-      validate_batch(batches_.back());  // While it is in the cache.
-    }
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    batches_[index].destination_leaf = destination_leaf;
+    results_.push_back(&decode_batch(inputs[index], batches_[index]));
+    validate_batch(*results_.back());
   }
   // The buffers no longer move.
   std::span<const Stripe> stripes = stripes_;
   std::span<const Packet> packets = packets_;
-  std::span<const nic::LeafMessage> messages = messages_;
   const auto take_elements = [](auto& elements, std::size_t count) {
     return std::exchange(elements, elements.subspan(count)).first(count);
   };
-  for (engine::Batch& batch : batches_) {
-    batch.stripes = take_elements(stripes, batch.stripes.size());
-    batch.packets = take_elements(packets, batch.packets.size());
-    batch.messages = take_elements(messages, batch.messages.size());
+  for (engine::Batch* batch : results_) {
+    batch->stripes = take_elements(stripes, batch->stripes.size());
+    batch->packets = take_elements(packets, batch->packets.size());
   }
-  return batches_;
+  return results_;
 }
 
-ByteSpan BatchDecoder::decode_batch(ByteSpan input) {
+engine::Batch& BatchDecoder::decode_batch(ByteSpan input, engine::Batch& batch) {
   BitReader reader(input);
-  engine::Batch& batch = batches_.emplace_back();
   batch.source_leaf = static_cast<std::uint32_t>(reader.transfer_number(0, kLeafOrder));
-  batch.destination_leaf = static_cast<std::uint32_t>(reader.transfer_number(0, kLeafOrder));
   const std::uint64_t stripe_count = reader.transfer_number(0, kCountOrder);
   const bool has_extras = reader.transfer_flag(false);
   const std::size_t first_packet = packets_.size();
@@ -119,22 +111,25 @@ ByteSpan BatchDecoder::decode_batch(ByteSpan input) {
   batch.stripes = std::span(stripes_).last(stripe_count);
   batch.packets = std::span(packets_).subspan(first_packet);
   const std::uint64_t message_count = reader.transfer_rare_number(0, kCountOrder);
+  if (message_count == 0 && !has_extras) [[likely]] {
+    SPRAY_CHECK(reader.get_remainder().empty());
+    return batch;
+  }
+  ExtendedBatch& extended = extended_batches_.emplace_back();
   nic::LeafMessage message;
   for (std::uint64_t index = 0; index < message_count; ++index) {
     reader.transfer_correction({}, message);
-    messages_.push_back(message);
+    extended.messages.push_back(message);
   }
-  batch.messages = std::span(messages_).last(message_count);
-  const ByteSpan remainder = reader.get_remainder();
-  if (!has_extras) {
-    return remainder;
+  if (has_extras) {
+    deserialize_values(reader.get_remainder(), extended.attachments, extended.loss_notices);
+  } else {
+    SPRAY_CHECK(reader.get_remainder().empty());
   }
-  ArchiveReader archive(remainder);
-  Extras& extras = extras_.emplace_back();
-  archive(extras.attachments, extras.loss_notices);
-  batch.attachments = extras.attachments;
-  batch.loss_notices = extras.loss_notices;
-  return remainder.last(archive.get_remaining_size());
+  batch.messages = extended.messages;
+  batch.attachments = extended.attachments;
+  batch.loss_notices = extended.loss_notices;
+  return extended.batch = batch;
 }
 
 void BatchDecoder::validate_header(const transport::PacketHeader& header,

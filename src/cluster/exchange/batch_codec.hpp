@@ -15,12 +15,15 @@ namespace spray::cluster {
 // Holds scratch memory; use one on each thread.
 class BatchEncoder {
  public:
-  // Requires packets sorted by stripe. The result is valid until the next call. Encoded batches may
-  // be concatenated.
+  // Appends to the output, and returns the new bytes. They lack the destination leaf. Requires
+  // packets sorted by stripe.
   ByteSpan encode_batch(const engine::Model& model, const engine::Batch& batch);
 
+  [[nodiscard]] ByteSpan get_output() const { return output_; }
+  void clear_output() { output_.clear(); }
+
  private:
-  Bytes output_;
+  fabric::Buffer<std::byte> output_;
 };
 
 // Owns the data of the batches that it decodes.
@@ -28,19 +31,24 @@ class BatchDecoder {
  public:
   explicit BatchDecoder(const engine::Model& model) : model_(model) {}
 
-  // Decodes the batches of `parcels`, which stay valid until the next call. Throws RunError if one
-  // is malformed or has an index outside the fabric.
-  std::span<const engine::Batch> decode_batches(std::span<const ByteSpan> parcels);
+  // Each of `inputs` is one batch for `destination_leaf`. The stripes and packets are valid until
+  // the next call, and the rest until release_batches. Throws RunError if a batch is malformed or
+  // has an index outside the fabric.
+  std::span<const engine::Batch* const> decode_batches(std::uint32_t destination_leaf,
+                                                       std::span<const ByteSpan> inputs);
+  void release_batches() { extended_batches_.clear(); }
 
  private:
-  // What few batches have.
-  struct Extras {
+  // With what few batches have.
+  struct ExtendedBatch {
+    engine::Batch batch;
+    std::vector<nic::LeafMessage> messages;
     std::vector<fabric::Attachment> attachments;
     std::vector<fabric::LossNotice> loss_notices;
   };
 
-  // Returns the bytes after the batch.
-  ByteSpan decode_batch(ByteSpan input);
+  // Returns `batch`, or the one that replaces it.
+  engine::Batch& decode_batch(ByteSpan input, engine::Batch& batch);
   void validate_header(const transport::PacketHeader& header, const engine::Batch& batch) const;
   void validate_batch(const engine::Batch& batch) const;
 
@@ -48,8 +56,8 @@ class BatchDecoder {
   std::vector<engine::Batch> batches_;
   fabric::Buffer<transport::Stripe> stripes_;
   fabric::Buffer<fabric::Packet> packets_;
-  fabric::Buffer<nic::LeafMessage> messages_;
-  std::deque<Extras> extras_;
+  std::deque<ExtendedBatch> extended_batches_;
+  std::vector<engine::Batch*> results_;
 };
 
 }  // namespace spray::cluster

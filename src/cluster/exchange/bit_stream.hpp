@@ -169,7 +169,7 @@ class BitReader : public BitStream<BitReader> {
   }
 
  private:
-  [[nodiscard]] std::uint64_t peek_bits() const {
+  [[nodiscard, gnu::always_inline]] std::uint64_t peek_bits() const {
     const std::size_t offset = bit_offset_ / 8;
     std::uint64_t word = 0;
     if (offset + sizeof(word) <= input_.size()) [[likely]] {

@@ -13,19 +13,25 @@ DetourRouter::DetourRouter(Exchange& exchange, DetourHandlers handlers)
 void DetourRouter::send_messages(std::vector<HopMessage> messages) {
   // This rank has started a round, so every other one has started the round before it.
   while (!sent_messages_.empty() &&
-         sent_messages_.front().header.round + 1 < exchange_.get_round()) {
-    sent_messages_.pop_front();
+         sent_messages_.begin()->first.round + 1 < exchange_.get_round()) {
+    sent_messages_.erase(sent_messages_.begin());
   }
   for (HopMessage& message : messages) {
     handlers_.send_on_link(message.target, message.contents);
-    if (message.contents->size() <= kMaxCopiedSize) {
-      if (const auto entry = detours_.find(message.target);
-          entry != detours_.end() && handlers_.get_time() < entry->second.end_time) {
-        handlers_.send_on_link(entry->second.witness, message.contents);
-      }
-      sent_messages_.push_back(
-          {read_hop_header(*message.contents), handlers_.get_time(), std::move(message.contents)});
+    SentMessage& sent = sent_messages_[read_hop_header(*message.contents)];
+    sent.size += message.contents->size();
+    if (sent.size > kMaxCopiedSize) {
+      sent.parts.clear();
+      continue;
     }
+    if (const auto entry = detours_.find(message.target);
+        entry != detours_.end() && handlers_.get_time() < entry->second.end_time) {
+      handlers_.send_on_link(entry->second.witness, message.contents);
+    }
+    if (read_part_header(*message.contents).is_last != 0) {
+      sent.send_time = handlers_.get_time();
+    }
+    sent.parts.push_back(std::move(message.contents));
   }
 }
 
@@ -47,10 +53,11 @@ void DetourRouter::handle_message(std::uint32_t peer, Bytes message) {
   } else if (is_request) {
     send_copy(peer, header);
   } else {
-    if (peer != header.source && !exchange_.has_received(header)) {
+    if (peer != header.source && !exchange_.has_received(header) &&
+        read_part_header(message).is_last != 0) {
       start_detour(header.source, peer);
     }
-    exchange_.handle_message(message);
+    exchange_.handle_message(std::move(message));
     watch_missing_message();
   }
 }
@@ -90,10 +97,12 @@ void DetourRouter::send_request(const HopHeader& header) {
 }
 
 void DetourRouter::send_copy(std::uint32_t witness, const HopHeader& header) {
-  const auto message = std::ranges::find(sent_messages_, header, &SentMessage::header);
-  if (message != sent_messages_.end() &&
-      handlers_.get_time() >= message->send_time + kStallTimeout) {
-    handlers_.send_on_link(witness, message->contents);
+  const auto entry = sent_messages_.find(header);
+  if (entry != sent_messages_.end() &&
+      handlers_.get_time() - kStallTimeout >= entry->second.send_time) {
+    for (const std::shared_ptr<const Bytes>& part : entry->second.parts) {
+      handlers_.send_on_link(witness, part);
+    }
     start_detour(header.target, witness);
   }
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -30,7 +29,7 @@ struct DetourHandlers {
 // unasked for a while. Requests and copies may be dropped, since the original is reliable.
 class DetourRouter {
  public:
-  // A longer message takes long enough on a healthy link to look stalled.
+  // Of all parts of a message. A longer one takes long enough on a healthy link to look stalled.
   static constexpr std::size_t kMaxCopiedSize = std::size_t{256} * 1024;
   // Several round trips of a data center's network, with both ends' cores busy.
   static constexpr Milliseconds kStallTimeout{6};
@@ -49,9 +48,9 @@ class DetourRouter {
 
  private:
   struct SentMessage {
-    HopHeader header;
-    Clock::time_point send_time;
-    std::shared_ptr<const Bytes> contents;
+    Clock::time_point send_time = Clock::time_point::max();  // Of the last part.
+    std::size_t size = 0;
+    std::vector<std::shared_ptr<const Bytes>> parts{};  // None above kMaxCopiedSize.
   };
 
   struct Detour {
@@ -68,8 +67,8 @@ class DetourRouter {
   Exchange& exchange_;
   DetourHandlers handlers_;
   std::vector<std::uint32_t> neighbors_;
-  std::map<std::uint32_t, Detour> detours_;  // By the other end of the link.
-  std::deque<SentMessage> sent_messages_;    // Of the last two rounds.
+  std::map<std::uint32_t, Detour> detours_;         // By the other end of the link.
+  std::map<HopHeader, SentMessage> sent_messages_;  // Of the last two rounds.
   std::optional<HopHeader> watched_header_;  // Of the last message that had a request scheduled.
   std::uint64_t request_count_ = 0;          // Rotates the choice of the witness.
 };

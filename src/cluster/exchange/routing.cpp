@@ -1,6 +1,7 @@
 #include "cluster/exchange/routing.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <span>
 
@@ -11,20 +12,17 @@ namespace {
 
 constexpr std::uint32_t kMaxHopCount = 3;
 
-// Up to these counts, one more hop costs more than the messages that it saves. See
-// journal/cluster-routing.md.
-constexpr std::uint32_t kMaxDirectOwnerCount = 24;
+// Measured on virtual machines with a tunnelled network; see journal/pipelined-round.md. Seconds of
+// CPU time to send and receive a message and a byte, and the delay of one more hop.
+constexpr double kMessageCost = 150e-6;
+constexpr double kByteCost = 11e-9;
+constexpr double kHopDelay = 2.3e-3;
+
+// Beyond this, the tails of a grid's messages cost more than a dragonfly's third hop.
 constexpr std::uint32_t kMaxGridOwnerCount = 196;
 
 // In a dragonfly. The slowest quarter of the owners then relays nothing.
 constexpr double kRelaysPerOwner = 0.75;
-
-RoutingMode choose_routing_mode(std::uint32_t owner_count) {
-  if (owner_count <= kMaxDirectOwnerCount) {
-    return RoutingMode::kDirect;
-  }
-  return owner_count <= kMaxGridOwnerCount ? RoutingMode::kGrid : RoutingMode::kDragonfly;
-}
 
 std::uint32_t compute_ceiling_root(std::uint32_t value, std::uint32_t degree) {
   for (std::uint32_t root = 1;; ++root) {
@@ -36,6 +34,18 @@ std::uint32_t compute_ceiling_root(std::uint32_t value, std::uint32_t degree) {
       return root;
     }
   }
+}
+
+// Relays save messages, but add a hop and send most bytes twice.
+RoutingMode choose_routing_mode(std::uint32_t owner_count, const OwnerProfile& owner) {
+  const double side = compute_ceiling_root(owner_count, 2);
+  const double saved_message_count = owner_count - 1 - 2 * (side - 1);
+  const double relayed_size = owner.round_size * std::pow(1 - 1 / side, 2);
+  const double saved_time = saved_message_count * kMessageCost - relayed_size * kByteCost;
+  if (saved_time / std::max(1U, owner.thread_count / 2) <= kHopDelay) {
+    return RoutingMode::kDirect;
+  }
+  return owner_count <= kMaxGridOwnerCount ? RoutingMode::kGrid : RoutingMode::kDragonfly;
 }
 
 std::vector<std::uint32_t> list_dragonfly_radices(std::uint32_t owner_count,
@@ -213,8 +223,8 @@ void Routing::validate_shape(std::size_t member_count) const {
   SPRAY_CHECK(radices.back() == remaining_count);
 }
 
-Routing plan_routing(std::uint32_t owner_count, RoutingMode mode) {
-  mode = mode == RoutingMode::kAuto ? choose_routing_mode(owner_count) : mode;
+Routing plan_routing(std::uint32_t owner_count, RoutingMode mode, const OwnerProfile& owner) {
+  mode = mode == RoutingMode::kAuto ? choose_routing_mode(owner_count, owner) : mode;
   if (mode == RoutingMode::kDragonfly) {
     return plan_dragonfly(owner_count);
   }

@@ -84,7 +84,13 @@ struct Routing {
   void validate_dragonfly() const;
 };
 
+// A typical owner, for RoutingMode::kAuto.
+struct OwnerProfile {
+  double round_size = 0.0;  // Bytes that it sends in a round.
+  std::uint32_t thread_count = 1;
+};
+
 // The relays of a dragonfly are the first owners of each group.
-Routing plan_routing(std::uint32_t owner_count, RoutingMode mode);
+Routing plan_routing(std::uint32_t owner_count, RoutingMode mode, const OwnerProfile& owner = {});
 
 }  // namespace spray::cluster

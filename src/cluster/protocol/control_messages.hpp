@@ -312,7 +312,7 @@ struct WorkerProgress {
   double elapsed_seconds = 0.0;
   double compute_seconds = 0.0;
   double packing_seconds = 0.0;
-  double socket_seconds = 0.0;  // CPU time of the network thread.
+  double socket_seconds = 0.0;  // CPU time of the socket threads, for each engine thread.
   double checkpoint_seconds = 0.0;
   double steal_share = 0.0;  // Of the last few seconds, whatever their epoch.
 };

@@ -14,6 +14,9 @@ namespace {
 // How far an owner may run ahead of the coordinator's output, which bounds the latter's memory.
 constexpr std::uint32_t kMaxUncommittedStepCount = 4;
 
+// A parcel of this size leaves while the round runs. A smaller message costs more than it hides.
+constexpr std::size_t kMinEarlyParcelSize = std::size_t{32} << 10;
+
 struct RoundSummary {
   engine::RoundStatus status;
   ClientSummary clients;
@@ -43,6 +46,14 @@ std::vector<std::uint32_t> list_owned_leaves(const Plan& plan, std::uint32_t ran
 Scenario append_faults(Scenario scenario, const std::vector<Fault>& faults) {
   scenario.faults.insert(scenario.faults.end(), faults.begin(), faults.end());
   return scenario;
+}
+
+std::uint64_t sum_parcel_sizes(const std::vector<Parcel>& parcels) {
+  std::uint64_t size = 0;
+  for (const Parcel& parcel : parcels) {
+    size += parcel.contents.size();
+  }
+  return size;
 }
 
 double get_seconds_since(Clock::time_point time) { return Seconds(Clock::now() - time).count(); }
@@ -75,11 +86,11 @@ OwnerLoop::OwnerLoop(const Scenario& scenario, OwnerContext& context, ImageServi
       leaves_(list_owned_leaves(plan_, context.replica.rank)),
       model_(append_faults(scenario, plan_.injected_faults)),
       controller_(model_.scenario),
-      decoders_{BatchDecoder(model_), BatchDecoder(model_)},
-      partition_(model_, leaves_, context.thread_count),
+      parcel_writer_(model_, plan_.leaf_owners, plan_.routing.owner_count),
+      parcel_reader_(model_, context.thread_count),
+      partition_(model_, leaves_, context.thread_count,
+                 std::bind_front(&OwnerLoop::unpack_batches, this)),
       committed_step_count_(plan_.committed_step_count),
-      outbound_parcels_(plan_.routing.owner_count),
-      parcel_mutexes_(plan_.routing.owner_count),
       progress_{.round = plan_.replay_point.round,
                 .history_checksum = plan_.replay_point.history_checksum},
       injected_fault_count_(plan_.injected_faults.size()),
@@ -159,15 +170,10 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
   summary.directives = std::move(*directives);
   summary.emitted_count = emitted_count_.exchange(0);
   summary.min_history_checksum = summary.max_history_checksum = progress_.history_checksum;
-  RoundData data{serialize_values(summary), {}};
-  for (std::uint32_t rank = 0; rank < outbound_parcels_.size(); ++rank) {
-    if (!outbound_parcels_[rank].empty()) {
-      progress_.packed_size += outbound_parcels_[rank].size();
-      data.parcels.push_back({rank, std::exchange(outbound_parcels_[rank], {})});
-    }
-  }
+  RoundData data{serialize_values(summary), parcel_writer_.take_parcels()};
+  progress_.packed_size += packed_size_.exchange(0) + sum_parcel_sizes(data.parcels);
   context_.submit_round(std::move(data));
-  const std::optional<RoundData> result = wait_for_result();
+  std::optional<RoundData> result = wait_for_result();
   if (!result) {
     return false;
   }
@@ -177,7 +183,9 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
     return false;
   }
   progress_.history_checksum = compute_checksum(result->summary);
-  unpack_parcels(result->parcels);
+  for (const std::uint32_t leaf : parcel_reader_.set_parcels(std::move(result->parcels))) {
+    partition_.expect_inbound(leaf);
+  }
   controller_.handle_status(summary.status);
   if (auto report = attached_nics_ ? attached_nics_->finish_round(summary.clients) : std::nullopt) {
     context_.send_report(std::move(*report));
@@ -232,33 +240,32 @@ std::optional<std::vector<Bytes>> OwnerLoop::issue_directives() {
 }
 
 void OwnerLoop::pack_batches(std::span<const engine::Batch> batches) {
-  thread_local BatchEncoder encoder;
   const auto start_time = Clock::now();
   std::uint64_t element_count = 0;
   for (const engine::Batch& batch : batches) {
     element_count += batch.packets.size() + batch.loss_notices.size() + batch.messages.size();
-    const ByteSpan bytes = encoder.encode_batch(model_, batch);
-    const std::uint32_t rank = plan_.leaf_owners[batch.destination_leaf];
-    const std::lock_guard lock(parcel_mutexes_[rank]);
-    outbound_parcels_[rank].insert(outbound_parcels_[rank].end(), bytes.begin(), bytes.end());
   }
   emitted_count_ += element_count;
+  // With a thread for each leaf, no computing follows that could hide a parcel.
+  const std::size_t min_size =
+      leaves_.size() > context_.thread_count ? kMinEarlyParcelSize : SIZE_MAX;
+  if (auto parcels = parcel_writer_.add_batches(batches, min_size); !parcels.empty()) {
+    packed_size_ += sum_parcel_sizes(parcels);
+    context_.submit_parcels(std::move(parcels));
+  }
   packing_ticks_ += (Clock::now() - start_time).count();
 }
 
-void OwnerLoop::unpack_parcels(const std::vector<Parcel>& parcels) {
+std::span<const engine::Batch* const> OwnerLoop::unpack_batches(std::uint32_t leaf,
+                                                                std::uint32_t thread) {
+  thread_local Clock::duration leaf_duration{0};  // Spares the shared counter.
   const auto start_time = Clock::now();
-  std::vector<ByteSpan> contents;
-  contents.reserve(parcels.size());
-  for (const Parcel& parcel : parcels) {
-    contents.emplace_back(parcel.contents);
+  const std::span<const engine::Batch* const> batches = parcel_reader_.take_batches(leaf, thread);
+  leaf_duration += Clock::now() - start_time;
+  if (batches.empty()) {
+    packing_ticks_ += std::exchange(leaf_duration, {}).count();
   }
-  BatchDecoder& decoder = decoders_[progress_.round_count % decoders_.size()];
-  for (const engine::Batch& batch : decoder.decode_batches(contents)) {
-    SPRAY_CHECK(plan_.leaf_owners[batch.destination_leaf] == context_.replica.rank);
-    partition_.add_inbound(batch);
-  }
-  progress_.packing_seconds += get_seconds_since(start_time);
+  return batches;
 }
 
 bool OwnerLoop::report_step(std::uint32_t step, Picoseconds next_step_start) {

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <stop_token>
 
-#include "cluster/exchange/batch_codec.hpp"
-#include "cluster/exchange/exchange.hpp"
+#include "cluster/exchange/parcel_codec.hpp"
 #include "cluster/protocol/control_messages.hpp"
 #include "cluster/worker/attached_nics.hpp"
 #include "cluster/worker/checkpoint_writer.hpp"
@@ -24,6 +21,7 @@ struct OwnerContext {
   Replica replica;
   std::uint32_t thread_count = 1;
   std::function<void(ReportBody)> send_report;
+  std::function<void(std::vector<Parcel>)> submit_parcels;  // On any of the engine's threads.
   std::function<void(RoundData)> submit_round;
   std::function<void(const WorkerProgress&)> publish_progress;  // After each round.
   std::atomic<std::uint64_t> leading_round = 0;                 // See MeshHandlers.
@@ -60,7 +58,7 @@ class OwnerLoop {
   // Compresses a part of the last checkpoint meanwhile. Returns nothing if the epoch is stopped.
   std::optional<RoundData> wait_for_result();
   void pack_batches(std::span<const engine::Batch> batches);
-  void unpack_parcels(const std::vector<Parcel>& parcels);
+  std::span<const engine::Batch* const> unpack_batches(std::uint32_t leaf, std::uint32_t thread);
   void apply_directive(const TakeCheckpoint& directive);
   void apply_directive(InjectFaults directive);
   void update_progress();
@@ -75,16 +73,15 @@ class OwnerLoop {
   std::vector<std::uint32_t> leaves_;
   engine::Model model_;
   engine::StepController controller_;
-  // The engine reads a round's batches during the next round, so two decoders alternate.
-  std::array<BatchDecoder, 2> decoders_;
+  ParcelWriter parcel_writer_;
+  ParcelReader parcel_reader_;
   engine::Partition partition_;
   std::optional<AttachedNics> attached_nics_;  // Only under `spray serve`.
   std::uint32_t committed_step_count_;
 
-  std::vector<Bytes> outbound_parcels_;  // By rank.
-  std::vector<std::mutex> parcel_mutexes_;
-  std::atomic<Clock::rep> packing_ticks_ = 0;  // Summed over the engine's threads.
-
+  // These are sums over the engine's threads, since the start of the round.
+  std::atomic<Clock::rep> packing_ticks_ = 0;
+  std::atomic<std::uint64_t> packed_size_ = 0;
   std::atomic<std::uint64_t> emitted_count_ = 0;
 
   WorkerProgress progress_;

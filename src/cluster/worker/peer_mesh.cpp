@@ -33,7 +33,7 @@ PeerMesh::PeerMesh(Network& network, std::shared_ptr<const Plan> plan, const Rep
       exchange_(plan_->routing, replica.rank,
                 {std::bind_front(&PeerMesh::send_hop, this), handlers_.merge_summaries,
                  handlers_.deliver_result},
-                plan_->replay_point.round),
+                plan_->replay_point.round, replica.id),
       router_(exchange_, {std::bind_front(&PeerMesh::send_to_rank, this),
                           std::bind_front(&PeerMesh::schedule_task, this), Clock::now}),
       log_(plan_->replay_point.round),
@@ -107,10 +107,12 @@ void PeerMesh::establish_link(std::uint32_t peer, const LinkPosition& peer_posit
   link.is_established = true;
   link.peer_round = peer_position.round;
   link.channel->set_handlers(
-      {std::bind_front(&PeerMesh::handle_link_message, shared_from_this(), peer),
-       [self = shared_from_this(), peer](CloseReason, const std::string& description) {
-         self->handlers_.send_report(LinkFailed{peer, description});
-       }});
+      {.handle_message = std::bind_front(&PeerMesh::handle_link_message, shared_from_this(), peer),
+       .handle_close =
+           [self = shared_from_this(), peer](CloseReason, const std::string& description) {
+             self->handlers_.send_report(LinkFailed{peer, description});
+           },
+       .is_bulk = true});
   if (plan_->revision != 0 && peer < replica_.id) {
     advance_leading_round(peer_position.round + kMaxRoundLead);
   }
@@ -132,10 +134,13 @@ void PeerMesh::handle_link_message(std::uint32_t peer, Bytes message) {
     return;
   }
   const HopHeader header = read_hop_header(message);
-  if (header.source == link.rank) {
-    link.peer_round = std::max(link.peer_round, header.round);
+  // Only the last part shows that its source has submitted the round.
+  if (message.size() == sizeof(header) || read_part_header(message).is_last != 0) {
+    if (header.source == link.rank) {
+      link.peer_round = std::max(link.peer_round, header.round);
+    }
+    advance_leading_round(header.round);
   }
-  advance_leading_round(header.round);
   router_.handle_message(link.rank, std::move(message));
   if (is_relay_replaying_ && exchange_.get_round() >= leading_round_) {
     is_relay_replaying_ = false;

@@ -37,6 +37,7 @@ class PeerMesh : public std::enable_shared_from_this<PeerMesh> {
   // Throws RunError unless `request` is from a neighbor in this epoch that has not connected yet.
   void accept_link(const ChannelPointer& channel, const OpenLink& request);
 
+  void submit_parcels(std::vector<Parcel> parcels) { exchange_.submit_parcels(std::move(parcels)); }
   void submit_round(RoundData data) { router_.submit_round(std::move(data)); }
 
   void remove_peer(std::uint32_t peer);

@@ -41,11 +41,18 @@ Address choose_listen_address(const WorkerOptions& options) {
   return options.listen_address.value_or(Address{is_local ? "127.0.0.1" : get_wildcard_host(), 0});
 }
 
+// A single further thread would only add its wake-up to each message.
+std::uint32_t count_socket_threads(std::uint32_t thread_count) {
+  constexpr std::uint32_t kMinThreadCount = 4;
+  return thread_count < kMinThreadCount ? 0 : thread_count / 2;
+}
+
 class Worker {
  public:
   explicit Worker(const WorkerOptions& options)
       : options_(options),
-        network_(make_credentials(options.secret)),
+        network_(make_credentials(options.secret), has_free_memory,
+                 count_socket_threads(options.thread_count)),
         images_(network_, choose_state_directory(options)),
         records_(choose_state_directory(options), images_),
         notifier_(std::in_place, network_, options.coordinator_addresses) {

@@ -61,6 +61,11 @@ void WorkerEpoch::start_mesh() {
   mesh_ = std::make_shared<PeerMesh>(services_.network, context_->plan, context_->replica,
                                      std::move(handlers));
   services_.network.post_task([mesh = mesh_] { mesh->connect_links(); });
+  context_->submit_parcels = [this](std::vector<Parcel> parcels) {
+    services_.network.post_task([mesh = mesh_, parcels = std::move(parcels)]() mutable {
+      mesh->submit_parcels(std::move(parcels));
+    });
+  };
   context_->submit_round = [this](RoundData data) {
     if (context_->plan->routing.owner_count == 1) {  // Saves two thread wake-ups.
       context_->round_results.push_value(std::move(data));
@@ -180,7 +185,8 @@ void WorkerEpoch::send_report(ReportBody body) {
     }
     progress->steal_share = services_.steal_meter.get_share();
     progress->peak_rss_size = get_peak_rss_size();
-    progress->socket_seconds = services_.network.get_cpu_seconds() - initial_socket_seconds_;
+    progress->socket_seconds =
+        (services_.network.get_cpu_seconds() - initial_socket_seconds_) / services_.thread_count;
   }
   send_to_coordinator_(body);
 }

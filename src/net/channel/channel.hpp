@@ -60,6 +60,10 @@ struct ChannelHandlers {
   bool writes_synchronously = false;
   // Follows the messages of each read from the socket. A RunError from it closes the channel.
   std::function<void()> handle_read_end{};
+  // Lets the socket move to another thread once a large message has passed. Only handle_message and
+  // handle_close may be set, the handlers must not be replaced, and only the network thread may use
+  // the channel. Its methods then take effect later, but in order.
+  bool is_bulk = false;
 };
 
 // For a peer that has nothing more to send: any message closes the channel.

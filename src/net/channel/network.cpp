@@ -3,20 +3,16 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <malloc.h>
-#include <pthread.h>
 #include <sys/resource.h>
 
-#include <asio/executor_work_guard.hpp>
 #include <asio/ip/v6_only.hpp>
 #include <asio/post.hpp>
 #include <mutex>
-#include <thread>
 
 #include "base/machine.hpp"
 #include "net/channel/handshake_limiter.hpp"
 #include "net/channel/log.hpp"
 #include "net/channel/tcp_channel.hpp"
-#include "net/channel/thread_start.hpp"
 
 namespace spray::cluster {
 namespace {
@@ -36,14 +32,17 @@ void raise_descriptor_limit() {
 class ChannelRegistry {
  public:
   ChannelRegistry(asio::io_context& context, const Credentials& credentials,
-                  MemoryCheck can_allocate)
-      : context_(context), credentials_(credentials), can_allocate_(can_allocate) {}
+                  MemoryCheck can_allocate, SocketThreads& socket_threads)
+      : context_(context),
+        socket_threads_(socket_threads),
+        credentials_(credentials),
+        can_allocate_(can_allocate) {}
 
   [[nodiscard]] const Credentials& get_credentials() const { return credentials_; }
 
   std::shared_ptr<TcpChannel> create_channel(const Liveness& liveness, ChannelHandlers handlers) {
-    auto channel = std::make_shared<TcpChannel>(context_, credentials_, can_allocate_, liveness,
-                                                std::move(handlers));
+    auto channel = std::make_shared<TcpChannel>(context_, socket_threads_, credentials_,
+                                                can_allocate_, liveness, std::move(handlers));
     const std::lock_guard lock(mutex_);
     std::erase_if(channels_, [](const auto& entry) { return entry.expired(); });
     channels_.push_back(channel);
@@ -76,6 +75,7 @@ class ChannelRegistry {
 
  private:
   asio::io_context& context_;
+  SocketThreads& socket_threads_;
   Credentials credentials_;
   MemoryCheck can_allocate_;
   std::mutex mutex_;
@@ -178,27 +178,33 @@ bool has_free_memory(std::uint64_t size) {
 }
 
 struct Network::State {
-  State(const Credentials& credentials, MemoryCheck can_allocate)
-      : channels(context, credentials, can_allocate) {}
+  State(const Credentials& credentials, MemoryCheck can_allocate,
+        std::uint32_t max_socket_thread_count)
+      : socket_threads(max_socket_thread_count, [this](const std::exception&) { forward_error(); }),
+        channels(context, credentials, can_allocate, socket_threads),
+        thread(context, "the network thread",
+               [this](const std::exception& error) { channels.fail_channels(error); }) {}
 
+  // In a catch block of a socket thread. Without the memory for that, a channel whose operation was
+  // lost falls silent, and times out.
+  void forward_error() noexcept {
+    try {
+      asio::post(context, [error = std::current_exception()] { std::rethrow_exception(error); });
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch)
+    }
+  }
+
+  // First, because the handlers that `context` destroys can hold sockets of these threads.
+  SocketThreads socket_threads;
   asio::io_context context{1};
   ChannelRegistry channels;
-  asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
-  std::thread thread;
+  EventThread thread;
+  bool is_stopped = false;
 };
 
-Network::Network(const Credentials& credentials, MemoryCheck can_allocate)
-    : state_(std::make_unique<State>(credentials, can_allocate)) {
-  state_->thread = start_thread<std::thread>("the network thread", [this] {
-    while (!state_->context.stopped()) {
-      try {
-        state_->context.run();
-      } catch (const std::exception& error) {
-        state_->channels.fail_channels(error);
-      }
-    }
-  });
-}
+Network::Network(const Credentials& credentials, MemoryCheck can_allocate,
+                 std::uint32_t max_socket_thread_count)
+    : state_(std::make_unique<State>(credentials, can_allocate, max_socket_thread_count)) {}
 
 Network::~Network() { stop_thread(); }
 
@@ -243,13 +249,11 @@ void Network::schedule_task(Clock::duration delay, std::function<void()> task) {
 }
 
 double Network::get_cpu_seconds() const {
-  clockid_t clock = 0;
-  pthread_getcpuclockid(state_->thread.native_handle(), &clock);
-  return read_clock_seconds(clock);
+  return state_->thread.get_cpu_seconds() + state_->socket_threads.get_cpu_seconds();
 }
 
 void Network::stop_thread() {
-  if (state_->thread.joinable()) {
+  if (!std::exchange(state_->is_stopped, true)) {
     try {
       post_task([this] {
         state_->channels.close_channels();
@@ -258,7 +262,8 @@ void Network::stop_thread() {
     } catch (const std::bad_alloc&) {
       state_->context.stop();  // The destruction of the context closes the sockets.
     }
-    state_->thread.join();
+    state_->thread.stop_thread();
+    state_->socket_threads.stop_threads();
   }
 }
 

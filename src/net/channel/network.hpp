@@ -16,7 +16,8 @@ std::string get_wildcard_host();
 bool has_free_memory(std::uint64_t size);
 
 // A process's sockets and the one thread that serves them, so that keepalives and relayed packets
-// flow while the other threads compute. Every method may be called on any thread.
+// flow while the other threads compute. Further threads can take the system calls and the
+// authentication of bulk channels, but run no handler. Every method may be called on any thread.
 //
 // An exception on that thread can leave any handler's state incomplete. It therefore closes every
 // channel, as a lost network would, and the thread goes on.
@@ -29,7 +30,8 @@ class Network {
   // Far above any request to a coordinator.
   static constexpr std::size_t kMaxRequestSize = std::size_t{64} << 20;
 
-  explicit Network(const Credentials& credentials, MemoryCheck can_allocate = has_free_memory);
+  explicit Network(const Credentials& credentials, MemoryCheck can_allocate = has_free_memory,
+                   std::uint32_t max_socket_thread_count = 0);
   Network(const Network&) = delete;
   Network& operator=(const Network&) = delete;
   ~Network();
@@ -47,7 +49,7 @@ class Network {
   void post_task(std::function<void()> task);
   void schedule_task(Clock::duration delay, std::function<void()> task);
 
-  // User and system time of the network thread, which must not be stopped.
+  // User and system time of the network thread and the socket threads, which must not be stopped.
   [[nodiscard]] double get_cpu_seconds() const;
 
   // Closes every channel, and returns when no handler or task can run any more. Not for the network

@@ -24,7 +24,14 @@ constexpr std::size_t kMinReadSize = 4096;
 constexpr std::size_t kMaxReadSize = std::size_t{256} * 1024;
 constexpr std::size_t kQueuedMessageOverhead = 256;
 constexpr std::size_t kMemoryCheckInterval = std::size_t{32} << 20;  // Of a message's bytes.
+// From this size, copying and authenticating a message cost as much as waking another thread.
+constexpr std::size_t kMinLargeMessageSize = std::size_t{16} * 1024;
 constexpr Milliseconds kReadRetryInterval{2};
+
+CloseReason get_close_reason(const std::exception& error) {
+  return dynamic_cast<const std::bad_alloc*>(&error) != nullptr ? CloseReason::kOutOfMemory
+                                                                : CloseReason::kDisconnected;
+}
 
 template <typename Value>
 auto get_buffer(Value& value) {
@@ -33,9 +40,11 @@ auto get_buffer(Value& value) {
 
 }  // namespace
 
-TcpChannel::TcpChannel(asio::io_context& context, const Credentials& credentials,
-                       MemoryCheck can_allocate, const Liveness& liveness, ChannelHandlers handlers)
+TcpChannel::TcpChannel(asio::io_context& context, SocketThreads& socket_threads,
+                       const Credentials& credentials, MemoryCheck can_allocate,
+                       const Liveness& liveness, ChannelHandlers handlers)
     : context_(context),
+      socket_threads_(socket_threads),
       socket_(context),
       timer_(context),
       read_timer_(context),
@@ -62,8 +71,18 @@ auto TcpChannel::make_completion_handler(Continuation continuation) {
 
 template <typename Function>
 void TcpChannel::dispatch_if_open(Function function) {
-  asio::dispatch(context_, [self = shared_from_this(), function = std::move(function)]() mutable {
-    if (!self->is_closed_) {
+  asio::dispatch(*socket_context_,
+                 [self = shared_from_this(), function = std::move(function)]() mutable {
+                   if (!self->is_closed_) {
+                     function();
+                   }
+                 });
+}
+
+template <typename Function>
+void TcpChannel::post_to_network_thread(Function function) {
+  asio::post(context_, [self = shared_from_this(), function = std::move(function)]() mutable {
+    if (self->moved_handlers_) {
       function();
     }
   });
@@ -236,10 +255,54 @@ void TcpChannel::read_frames() {
       const int is_enabled = 0;
       setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled,
                  sizeof(is_enabled));
-      read_frames();
+      if (!try_move_to_socket_thread()) {
+        read_frames();
+      }
     }
   };
   socket_.async_read_some(asio::buffer(read_buffer_), make_completion_handler(handle_input));
+}
+
+// No read is in progress, and no write may be.
+bool TcpChannel::try_move_to_socket_thread() {
+  if (!handlers_->is_bulk || !has_large_messages_ || !write_buffer_.empty()) {
+    return false;
+  }
+  asio::io_context* const context = socket_threads_.acquire_context();
+  if (context == nullptr) {
+    return false;
+  }
+  const auto socket_handlers = std::make_shared<const ChannelHandlers>(
+      ChannelHandlers{[this](Bytes message) {
+                        post_to_network_thread([this, message = std::move(message)]() mutable {
+                          try {
+                            // The copy keeps the handler alive while it closes the channel.
+                            std::shared_ptr(moved_handlers_)->handle_message(std::move(message));
+                          } catch (const RunError& error) {
+                            close_with_exception(error);
+                          }
+                        });
+                      },
+                      [this](CloseReason reason, const std::string& description) {
+                        post_to_network_thread([=, this] {
+                          std::exchange(moved_handlers_, {})->handle_close(reason, description);
+                        });
+                      }});
+  tcp::socket socket(*context);
+  asio::steady_timer timer(*context);
+  asio::steady_timer read_timer(*context);
+  const tcp protocol = tcp::v6();  // Only its family differs, which nothing reads any more.
+  socket.assign(protocol, socket_.release());
+  socket_ = std::move(socket);
+  timer_ = std::move(timer);
+  read_timer_ = std::move(read_timer);
+  moved_handlers_ = std::exchange(handlers_, socket_handlers);
+  socket_context_ = context;
+  dispatch_if_open([this] {
+    schedule_liveness_check();
+    read_frames();
+  });
+  return true;
 }
 
 void TcpChannel::deliver_messages(ByteSpan input) {
@@ -248,11 +311,12 @@ void TcpChannel::deliver_messages(ByteSpan input) {
   try {
     messages = decoder_->decode_messages(input);
   } catch (const std::exception& error) {
-    close_with_exception(error);
+    close_with_error(get_close_reason(error), error.what());
     return;
   }
   try {
     for (Bytes& message : messages) {
+      has_large_messages_ |= message.size() >= kMinLargeMessageSize;
       // The copy keeps a handler alive while it replaces the handlers or closes the channel.
       if (const auto handlers = handlers_; handlers && !message.empty()) {
         handlers->handle_message(std::move(message));
@@ -266,7 +330,7 @@ void TcpChannel::deliver_messages(ByteSpan input) {
           fmt::format("a message exceeds the limit of {} bytes", handlers_->max_message_size));
     }
   } catch (const RunError& error) {
-    close_with_exception(error);
+    close_with_error(CloseReason::kDisconnected, error.what());
   }
   // Results and images have no fixed limit. Both growing and decoding a message copy it.
   if (const std::size_t size = decoder_->get_partial_message_size();
@@ -278,6 +342,7 @@ void TcpChannel::deliver_messages(ByteSpan input) {
 }
 
 void TcpChannel::queue_message(std::shared_ptr<const Bytes> message) {
+  has_large_messages_ |= message->size() >= kMinLargeMessageSize;
   queued_size_ += message->size() + kQueuedMessageOverhead;
   queued_messages_.push_back(std::move(message));
 }
@@ -362,22 +427,23 @@ void TcpChannel::write_frames() {
 
 void TcpChannel::schedule_liveness_check() {
   timer_.expires_after(liveness_.keepalive_interval);
-  timer_.async_wait([this, self = shared_from_this()](std::error_code error) {
-    if (error || is_closed_) {
-      return;
-    }
-    if (silent_duration_ >= liveness_.timeout) {
-      close_with_error(CloseReason::kTimeout,
-                       fmt::format("no answer for {:g} s", Seconds(silent_duration_).count()));
-      return;
-    }
-    silent_duration_ += liveness_.keepalive_interval;
-    if (!std::exchange(has_sent_since_check_, false) && queued_messages_.empty()) {
-      queue_message(std::make_shared<const Bytes>());  // A keepalive.
-      write_frames();
-    }
-    schedule_liveness_check();
-  });
+  timer_.async_wait(
+      [this, self = shared_from_this(), context = socket_context_.load()](std::error_code error) {
+        if (error || context != socket_context_ || is_closed_) {
+          return;
+        }
+        if (silent_duration_ >= liveness_.timeout) {
+          close_with_error(CloseReason::kTimeout,
+                           fmt::format("no answer for {:g} s", Seconds(silent_duration_).count()));
+          return;
+        }
+        silent_duration_ += liveness_.keepalive_interval;
+        if (!std::exchange(has_sent_since_check_, false) && queued_messages_.empty()) {
+          queue_message(std::make_shared<const Bytes>());  // A keepalive.
+          write_frames();
+        }
+        schedule_liveness_check();
+      });
 }
 
 void TcpChannel::send_shared_message(std::shared_ptr<const Bytes> message) {
@@ -413,6 +479,9 @@ void TcpChannel::set_handlers(ChannelHandlers handlers) {
 }
 
 void TcpChannel::close() {
+  if (is_moved()) {
+    moved_handlers_.reset();
+  }
   dispatch_if_open([this] { close_socket(); });
 }
 
@@ -430,10 +499,12 @@ void TcpChannel::close_socket() {
 }
 
 void TcpChannel::close_with_exception(const std::exception& error) {
-  close_with_error(dynamic_cast<const std::bad_alloc*>(&error) != nullptr
-                       ? CloseReason::kOutOfMemory
-                       : CloseReason::kDisconnected,
-                   error.what());
+  if (!is_moved()) {
+    close_with_error(get_close_reason(error), error.what());
+  } else if (const auto handlers = moved_handlers_) {
+    close();
+    handlers->handle_close(get_close_reason(error), error.what());
+  }
 }
 
 void TcpChannel::close_with_error(CloseReason reason, const std::string& description) {

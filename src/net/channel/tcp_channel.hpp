@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
+#include <atomic>
 #include <deque>
 #include <optional>
 
@@ -10,21 +11,23 @@
 #include "net/channel/authentication.hpp"
 #include "net/channel/channel.hpp"
 #include "net/channel/frame.hpp"
+#include "net/channel/socket_threads.hpp"
 
 namespace spray::cluster {
 
 // Stays alive until it is closed, whoever else holds it.
 class TcpChannel final : public Channel, public std::enable_shared_from_this<TcpChannel> {
  public:
-  TcpChannel(asio::io_context& context, const Credentials& credentials, MemoryCheck can_allocate,
-             const Liveness& liveness, ChannelHandlers handlers);
+  TcpChannel(asio::io_context& context, SocketThreads& socket_threads,
+             const Credentials& credentials, MemoryCheck can_allocate, const Liveness& liveness,
+             ChannelHandlers handlers);
 
   // Call one of these, once, on the network thread.
   void start_connecting(const Address& address);
   void start_accepted(asio::ip::tcp::socket socket);
 
   // On the network thread: whether the channel is open and its peer has not been accepted yet.
-  [[nodiscard]] bool is_in_handshake() const { return !is_closed_ && !decoder_; }
+  [[nodiscard]] bool is_in_handshake() const { return !decoder_ && !is_closed_; }
   // On the network thread: whether the peer has been accepted, even if the channel is closed now.
   [[nodiscard]] bool is_authenticated() const { return decoder_.has_value(); }
 
@@ -45,6 +48,8 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   template <typename Function>
   void dispatch_if_open(Function function);
 
+  [[nodiscard]] bool is_moved() const { return socket_context_ != &context_; }
+
   void exchange_greetings();
   // Without a secret, only this user's processes are trusted. Returns false after closing the
   // channel. Each end calls it while its peer waits for a proof, and so still holds its socket.
@@ -53,6 +58,11 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   void finish_handshake();
   void read_frames();
   void deliver_messages(ByteSpan input);
+  // Returns whether it has moved the socket, which the calling thread must then leave alone.
+  bool try_move_to_socket_thread();
+  // From a socket thread. Drops `function` if the network thread has seen the channel close.
+  template <typename Function>
+  void post_to_network_thread(Function function);
   void queue_message(std::shared_ptr<const Bytes> message);
   void fill_write_buffer();
   // Returns whether the socket has taken `write_buffer_` and all queued messages.
@@ -63,7 +73,13 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   void close_socket();
   void close_with_error(CloseReason reason, const std::string& description);
 
-  asio::io_context& context_;
+  asio::io_context& context_;  // Of the network thread.
+  SocketThreads& socket_threads_;
+  // Of the thread that alone uses the members from `socket_` on.
+  std::atomic<asio::io_context*> socket_context_ = &context_;
+  // After a move, until the channel is closed. Used on the network thread only.
+  std::shared_ptr<const ChannelHandlers> moved_handlers_;
+
   asio::ip::tcp::socket socket_;
   asio::steady_timer timer_;
   asio::steady_timer read_timer_;  // Runs while the handlers' limits forbid reading.
@@ -74,6 +90,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   std::string remote_host_;
   bool is_connecting_end_ = false;
   bool is_closed_ = false;
+  bool has_large_messages_ = false;
 
   Greeting local_greeting_{};
   Greeting remote_greeting_{};

@@ -67,7 +67,6 @@ Leaf::Leaf(const Model& model, std::uint32_t leaf)
 }
 
 void Leaf::receive_batches(std::span<const Batch* const> batches, Workspace& workspace) {
-  links_.stripes.prefetch_table_pages();
   const auto prefetch_head = [](auto elements, std::size_t count) {
     prefetch_elements(elements.first(std::min(elements.size(), count)));
   };
@@ -89,7 +88,6 @@ void Leaf::receive_batches(std::span<const Batch* const> batches, Workspace& wor
       workspace.message_batches.push_back(&batch);
     }
   }
-  finish_streaming();
 }
 
 void Leaf::receive_stripes(const Batch& batch, Workspace& workspace) {
@@ -119,6 +117,7 @@ void Leaf::receive_packets(const Batch& batch, Workspace& workspace) {
 }
 
 void Leaf::finish_receiving(bool runs_window, Workspace& workspace) {
+  finish_streaming();
   if (!runs_window) {
     std::vector<fabric::SwitchPorts>& spines = get_ports(PortTier::kSpine);
     for (std::size_t plane = 0; plane < spines.size(); ++plane) {
@@ -303,10 +302,10 @@ metrics::ResultChunk Leaf::end_step(Picoseconds next_start_time) {
   return recorder_.end_step(next_start_time);
 }
 
-std::span<const Batch> Leaf::emit_batches(Workspace& workspace) {
+std::span<const Batch> Leaf::emit_batches(Workspace& workspace, Outbox* outbox) {
   outbox_index_ ^= 1;
-  const std::span<const Batch> batches =
-      workspace.batch_builder.build_batches(links_, nics_.get_outbox(), outboxes_[outbox_index_]);
+  const std::span<const Batch> batches = workspace.batch_builder.build_batches(
+      links_, nics_.get_outbox(), outbox != nullptr ? *outbox : outboxes_[outbox_index_]);
   links_.losses.clear();
   nics_.get_outbox().clear();
   // All writes of a step can complete within a few windows; the next leaf reuses the memory.

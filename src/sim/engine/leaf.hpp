@@ -19,7 +19,7 @@ namespace spray::engine {
 // Everything that one leaf index owns: its NICs, its leaf switch in each plane, and the spine ports
 // that point at it. Its members refer to each other.
 //
-// A round is: receive_batches, finish_receiving, the call that the
+// A round is: start_receiving, receive_batches, finish_receiving, the call that the
 // command names, and emit_batches, all with the same workspace.
 class Leaf {
  public:
@@ -28,7 +28,8 @@ class Leaf {
   Leaf(const Leaf&) = delete;
   Leaf& operator=(const Leaf&) = delete;
 
-  // `batches` must stay valid until finish_receiving returns.
+  void start_receiving() const { links_.stripes.prefetch_table_pages(); }
+  // May be repeated. A batch with messages must stay valid until finish_receiving returns.
   void receive_batches(std::span<const Batch* const> batches, Workspace& workspace);
   // `runs_window` says whether run_window follows.
   void finish_receiving(bool runs_window, Workspace& workspace);
@@ -45,8 +46,8 @@ class Leaf {
   }
   void refresh_deadlines() { nic_stage_.refresh_deadlines(); }
 
-  // The data of the batches stays valid until the call after the next.
-  [[nodiscard]] std::span<const Batch> emit_batches(Workspace& workspace);
+  // The data of the batches is in `outbox`. Without one, it is valid until the call after the next.
+  [[nodiscard]] std::span<const Batch> emit_batches(Workspace& workspace, Outbox* outbox = nullptr);
 
   // Does not account for the batches that were emitted.
   [[nodiscard]] RoundStatus get_status() const;

@@ -1,5 +1,6 @@
 #include "sim/engine/outbox.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
@@ -30,7 +31,30 @@ template <typename Object>
 // GCC would assemble a modified Packet on the stack.
 using PacketVector [[gnu::vector_size(sizeof(Packet)), gnu::may_alias]] = std::uint32_t;
 
+template <typename Storage, typename Element>
+void store_elements(std::span<Batch> batches, std::span<Element> Batch::*elements,
+                    Storage& storage) {
+  std::size_t count = 0;
+  for (const Batch& batch : batches) {
+    count += (batch.*elements).size();
+  }
+  storage.resize(count);
+  auto position = storage.begin();
+  for (Batch& batch : batches) {
+    const auto start = std::exchange(position, std::ranges::move(batch.*elements, position).out);
+    batch.*elements = {start, position};
+  }
+}
+
 }  // namespace
+
+void Outbox::store_batches(std::span<Batch> batches) {
+  store_elements(batches, &Batch::stripes, stripes);
+  store_elements(batches, &Batch::packets, packets);
+  store_elements(batches, &Batch::attachments, attachments);
+  store_elements(batches, &Batch::loss_notices, loss_notices);
+  store_elements(batches, &Batch::messages, messages);
+}
 
 void BatchBuilder::add_packets(fabric::Buffer<Packet>& packets,
                                const fabric::StripeTable& stripes) {
@@ -160,7 +184,7 @@ void BatchBuilder::lay_out_batches(std::uint32_t source_leaf, Outbox& outbox) {
 void BatchBuilder::copy_stripes(const fabric::StripeTable& stripes, Outbox& outbox) {
   StripeUse* const uses = stripe_uses_.data();
   const std::uint32_t* const targets = stripes.get_targets();
-  const bool is_streamed = stripes.exceeds_cache();
+  const bool is_streamed = stripes.exceeds_cache() && !outbox.is_transient;
   stripes.prefetch_table_pages();
   prefetch_pages(outbox.stripes);
   for (const std::uint32_t& stripe : used_stripes_) {
@@ -189,7 +213,7 @@ void BatchBuilder::copy_packets(fabric::StripeTable& stripes, Outbox& outbox) {
         *packets, [=](const Packet& packet) { source[uses[packet.stripe].packet++] = &packet; });
   }
   prefetch_pages(outbox.packets);
-  const bool is_streamed = stripes.exceeds_cache();
+  const bool is_streamed = stripes.exceeds_cache() && !outbox.is_transient;
   for (Packet& copy : outbox.packets) {
     prefetch_line(source[kGatherDistance]);
     const Packet& packet = **source++;

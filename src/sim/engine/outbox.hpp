@@ -12,11 +12,15 @@ namespace spray::engine {
 
 // The storage of the batches that one leaf emits in one round, grouped by destination.
 struct Outbox {
-  fabric::Buffer<transport::Stripe> stripes;
-  fabric::Buffer<fabric::Packet> packets;
-  std::vector<fabric::Attachment> attachments;
-  fabric::Buffer<fabric::LossNotice> loss_notices;
-  fabric::Buffer<nic::LeafMessage> messages;
+  bool is_transient = false;  // Its thread reads it at once, so it should stay in the cache.
+  fabric::Buffer<transport::Stripe> stripes{};
+  fabric::Buffer<fabric::Packet> packets{};
+  std::vector<fabric::Attachment> attachments{};
+  fabric::Buffer<fabric::LossNotice> loss_notices{};
+  fabric::Buffer<nic::LeafMessage> messages{};
+
+  // Overwrites the storage with the data of `batches`, and makes them refer to it.
+  void store_batches(std::span<Batch> batches);
 
   void release_storage() {
     stripes.release_storage();

@@ -44,6 +44,8 @@ struct alignas(64) ThreadState {
 
   Workspace workspace;
   std::array<Mailbox, 2> mailboxes;  // By the parity of the round that reads them.
+  Outbox transient_outbox{.is_transient = true};
+  std::vector<Batch> local_batches;
   std::vector<Batch> remote_batches;
   bool has_emitted = false;  // Any batch, in this round.
 };
@@ -51,8 +53,11 @@ struct alignas(64) ThreadState {
 // One leaf of the partition.
 struct alignas(64) Slot {
   std::unique_ptr<Leaf> leaf;
+  std::uint32_t leaf_index = 0;
   RoundStatus status;
   std::chrono::nanoseconds duration{0};  // Of the leaf's last round.
+  bool expects_inbound = false;          // From other partitions.
+  std::array<Outbox, 2> local_outboxes;  // With transient outboxes; by parity.
 };
 
 }  // namespace
@@ -72,11 +77,13 @@ struct Partition::Implementation {
   void prepare_window(Picoseconds start_time);
   // Queues the leaves that have work in the round; returns whether to run them in parallel.
   bool queue_leaves(const RoundCommand& command);
-  void receive_batches(std::uint32_t slot, bool runs_window, Workspace& workspace);
-  void run_leaf(std::uint32_t slot, ThreadState& thread, const RoundCommand& command,
+  void receive_batches(std::uint32_t slot, bool runs_window, std::uint32_t thread);
+  void emit_batches(Slot& slot, ThreadState& thread, const OutboundHandler& handle_outbound);
+  void run_leaf(std::uint32_t slot, std::uint32_t thread_index, const RoundCommand& command,
                 const OutboundHandler& handle_outbound);
 
   const Model* model;
+  InboundLoader load_inbound;
   std::vector<std::uint32_t> slot_indices;  // By leaf.
   std::vector<Slot> slots;                  // In ascending leaf order.
   std::vector<ThreadState> threads;
@@ -111,6 +118,7 @@ Partition::Implementation::Implementation(const Model& shared_model,
   for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
     SPRAY_CHECK(slot_indices.at(sorted_leaves[slot]) == kNotOwned);
     slot_indices[sorted_leaves[slot]] = slot;
+    slots[slot].leaf_index = sorted_leaves[slot];
     pool.add_task(slot, get_home_thread(slot));
   }
   pool.run_tasks(
@@ -166,15 +174,22 @@ bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
 }
 
 void Partition::Implementation::receive_batches(std::uint32_t slot, bool runs_window,
-                                                Workspace& workspace) {
+                                                std::uint32_t thread) {
   Leaf& leaf = *slots[slot].leaf;
+  Workspace& workspace = threads[thread].workspace;
   workspace.inbound_batches.clear();
   for (ThreadState& sender : threads) {
     for (const Batch& batch : sender.mailboxes[parity].batches[slot]) {
       workspace.inbound_batches.push_back(&batch);
     }
   }
+  leaf.start_receiving();
   leaf.receive_batches(workspace.inbound_batches, workspace);
+  while (slots[slot].expects_inbound) {
+    const std::span<const Batch* const> batches = load_inbound(slots[slot].leaf_index, thread);
+    leaf.receive_batches(batches, workspace);
+    slots[slot].expects_inbound = !batches.empty();
+  }
   leaf.finish_receiving(runs_window, workspace);
   for (ThreadState& sender : threads) {
     if (std::vector<Batch>& batches = sender.mailboxes[parity].batches[slot]; !batches.empty()) {
@@ -183,12 +198,44 @@ void Partition::Implementation::receive_batches(std::uint32_t slot, bool runs_wi
   }
 }
 
-void Partition::Implementation::run_leaf(std::uint32_t slot, ThreadState& thread,
+// Where most batches leave the partition, they are built in the thread's cache and encoded from
+// there, and only the others are copied to memory of the leaf's own.
+void Partition::Implementation::emit_batches(Slot& slot, ThreadState& thread,
+                                             const OutboundHandler& handle_outbound) {
+  const bool is_transient = 2 * slots.size() <= slot_indices.size();
+  const std::span<const Batch> batches =
+      slot.leaf->emit_batches(thread.workspace, is_transient ? &thread.transient_outbox : nullptr);
+  thread.has_emitted |= !batches.empty();
+  const auto add_local_batch = [&](const Batch& batch) {
+    thread.mailboxes[parity ^ 1].add_batch(slot_indices[batch.destination_leaf], batch);
+  };
+  thread.local_batches.clear();
+  thread.remote_batches.clear();
+  for (const Batch& batch : batches) {
+    if (slot_indices[batch.destination_leaf] == kNotOwned) {
+      thread.remote_batches.push_back(batch);
+    } else if (is_transient) {
+      thread.local_batches.push_back(batch);
+    } else {
+      add_local_batch(batch);
+    }
+  }
+  if (!thread.remote_batches.empty()) {
+    handle_outbound(thread.remote_batches);
+  }
+  if (!thread.local_batches.empty()) {
+    slot.local_outboxes[parity].store_batches(thread.local_batches);
+    std::ranges::for_each(thread.local_batches, add_local_batch);
+  }
+}
+
+void Partition::Implementation::run_leaf(std::uint32_t slot, std::uint32_t thread_index,
                                          const RoundCommand& command,
                                          const OutboundHandler& handle_outbound) {
   const auto start_time = std::chrono::steady_clock::now();
   Leaf& leaf = *slots[slot].leaf;
-  receive_batches(slot, command.kind == RoundKind::kRunWindow, thread.workspace);
+  ThreadState& thread = threads[thread_index];
+  receive_batches(slot, command.kind == RoundKind::kRunWindow, thread_index);
   switch (command.kind) {
     case RoundKind::kStartStep:
       leaf.start_step(command.step, command.time);
@@ -203,30 +250,19 @@ void Partition::Implementation::run_leaf(std::uint32_t slot, ThreadState& thread
       break;
     default:
       SPRAY_CHECK(command.kind == RoundKind::kEndStep);
+      slots[slot].local_outboxes[parity].release_storage();
       results[slot] = leaf.end_step(command.time);
   }
-
-  const std::span<const Batch> batches = leaf.emit_batches(thread.workspace);
-  thread.remote_batches.clear();
-  for (const Batch& batch : batches) {
-    if (const std::uint32_t destination = slot_indices[batch.destination_leaf];
-        destination != kNotOwned) {
-      thread.mailboxes[parity ^ 1].add_batch(destination, batch);
-    } else {
-      thread.remote_batches.push_back(batch);
-    }
-  }
-  if (!thread.remote_batches.empty()) {
-    handle_outbound(thread.remote_batches);
-  }
-  thread.has_emitted |= !batches.empty();
+  emit_batches(slots[slot], thread, handle_outbound);
   slots[slot].status = leaf.get_status();
   slots[slot].duration = std::chrono::steady_clock::now() - start_time;
 }
 
 Partition::Partition(const Model& model, std::span<const std::uint32_t> leaves,
-                     std::uint32_t thread_count)
-    : implementation_(std::make_unique<Implementation>(model, leaves, thread_count)) {}
+                     std::uint32_t thread_count, InboundLoader load_inbound)
+    : implementation_(std::make_unique<Implementation>(model, leaves, thread_count)) {
+  implementation_->load_inbound = std::move(load_inbound);
+}
 
 // One thread takes seconds to free the tables of a large run.
 Partition::~Partition() {
@@ -257,7 +293,7 @@ RoundStatus Partition::run_round(const RoundCommand& command,
   const bool is_parallel = self.queue_leaves(command);
   self.pool.run_tasks(
       [&](std::uint32_t slot, std::uint32_t thread) {
-        self.run_leaf(slot, self.threads[thread], command, handle_outbound);
+        self.run_leaf(slot, thread, command, handle_outbound);
       },
       is_parallel);
   self.parity ^= 1;
@@ -274,10 +310,10 @@ RoundStatus Partition::run_round(const RoundCommand& command,
   return status;
 }
 
-void Partition::add_inbound(const Batch& batch) {
-  Implementation& self = *implementation_;
-  self.threads.front().mailboxes[self.parity].add_batch(self.get_slot_index(batch.destination_leaf),
-                                                        batch);
+void Partition::expect_inbound(std::uint32_t leaf) {
+  const std::uint32_t slot = implementation_->get_slot_index(leaf);
+  implementation_->slots[slot].expects_inbound = true;
+  implementation_->has_inbound[slot] = 1;  // Also after save_leaf has loaded the batches.
 }
 
 nic::ClientEndpoint& Partition::handle_client_input(const nic::ClientInput& input,
@@ -301,7 +337,7 @@ void Partition::save_leaf(std::uint32_t leaf, ArchiveWriter& archive) {
   const std::uint32_t slot = self.get_slot_index(leaf);
   {
     const std::lock_guard lock(self.save_mutex);
-    self.receive_batches(slot, /*runs_window=*/false, self.threads.front().workspace);
+    self.receive_batches(slot, /*runs_window=*/false, /*thread=*/0);
   }
   std::uint32_t version = kLeafStateVersion;
   archive(version, leaf, self.fault_count, *self.slots[slot].leaf);

@@ -18,8 +18,15 @@ namespace spray::engine {
 
 // Takes the batches of one leaf for leaves outside the partition, sorted by destination, as soon as
 // that leaf has finished the round. Called on any of the partition's threads, concurrently. The
-// data that the batches refer to stays valid until the next call to run_round returns.
+// batches and their data are valid only during the call.
 using OutboundHandler = std::function<void(std::span<const Batch>)>;
+
+// Returns further batches that other partitions emitted for `leaf` in the last round, in any order,
+// and nothing after the last. Called concurrently for different leaves, with an index below the
+// partition's thread count that no concurrent call has. The batches must stay valid until the next
+// call with that index; one with messages, and those, until the first such call for another leaf.
+using InboundLoader =
+    std::function<std::span<const Batch* const>(std::uint32_t leaf, std::uint32_t thread)>;
 
 // Simulates any subset of the leaf indices on a pool of threads. Not thread-safe. After an
 // exception the partition can only be destroyed.
@@ -27,7 +34,8 @@ class Partition {
  public:
   // Creates `leaves` in their state at time 0. `model` must outlive the partition. The calling
   // thread is one of the `thread_count`.
-  Partition(const Model& model, std::span<const std::uint32_t> leaves, std::uint32_t thread_count);
+  Partition(const Model& model, std::span<const std::uint32_t> leaves, std::uint32_t thread_count,
+            InboundLoader load_inbound = {});
   Partition(const Partition&) = delete;
   Partition& operator=(const Partition&) = delete;
   ~Partition();
@@ -36,10 +44,8 @@ class Partition {
   // those leaves are delivered internally. Throws RunError if a self-check fails.
   RoundStatus run_round(const RoundCommand& command, const OutboundHandler& handle_outbound = {});
 
-  // Takes a batch that another partition emitted in the last round. Add all of them, in any order,
-  // before the next run_round or save_leaf. The data that `batch` refers to must stay valid until
-  // the next run_round returns.
-  void add_inbound(const Batch& batch);
+  // The next run_round or save_leaf calls the InboundLoader for `leaf`.
+  void expect_inbound(std::uint32_t leaf);
 
   // Applies the commands of an attached client, whose NIC this partition owns, before a round that
   // starts at `now`. The result lives as long as the partition.

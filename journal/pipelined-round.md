@@ -1,0 +1,49 @@
+# The round as a pipeline
+
+## Problem
+
+On 32 machines of 8 cores an owner computed for 22% of a round. All leaves ran, then one thread copied, authenticated and sent the parcels, then one thread decoded all input.
+`auto` chose `grid` by the number of owners, which sent most of 2.7 MB twice.
+
+## Design
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| When does a parcel leave? | When it holds 32 KiB for one destination, if more leaves than threads remain to hide it | After each leaf: 16 x 31 messages of 5 kB, and a message costs as much as 13 kB |
+| Replicas split their parcels at different leaves | Each part names its replica, and a source counts once one replica's parts are complete | Fixed groups of leaves: they would fix the order in which threads take leaves |
+| Who decodes? | The leaf's thread, 2 KiB at a time, so the decoded batches never leave the L1 cache. A parcel ends with an index, so sorting by leaf touches no batch | Decoding on idle threads during the wait: the result would be cold when its leaf runs |
+| Where are outbound batches built? | In one outbox for each thread, without streaming stores; only local batches are copied to the leaf's | |
+| Sockets | A link moves its descriptor to a socket thread after its first message of 16 KiB. Handlers stay on the network thread | Several listening ports, which firewalls would need. One `io_context` with strands, which would change every user of a channel |
+
+## Questions for separate machines
+
+Local workers cannot answer these. Eight machines of 8 cores with 16 full-size leaves each have the main job's bytes for each machine.
+
+1. How long does the exchange take after the last leaf, and how much CPU time do the sockets and the tunnel use?
+2. Do early parcels and socket threads shorten that, or do they only compete with the leaves for the cores?
+3. Should idle engine threads spin, yield or sleep while the exchange runs?
+
+4,096 hosts, 301 rounds, direct routing, no checkpoints, one run each. Steal time was up to 7%.
+
+| Version | ms a round |
+| --- | --: |
+| Before | 53.7 |
+| The pipeline | 41.1 |
+| ... without socket threads | 45.7 |
+| ... without early parcels | 44.2 |
+| ... with idle threads that spin and yield for 30 ms instead of spinning for 2 | 47.4 |
+
+The busiest owner computed and packed for 35 ms of the 41, and the least busy for 23. So the exchange now costs about 6 ms, and the spread between machines more. The kernel and the tunnel took about 8% of a machine's CPU time.
+The guess had been that bandwidth would be the limit.
+
+Six further runs, of sleeping at once, of a thread for each leaf and of `grid`, are useless: steal time rose to 42% on one machine, and the unchanged pipeline took 78 ms.
+
+## Assignment
+
+The planner divided a worker's load by its threads, so it gave a machine that was 10% faster 17 or 18 leaves. Its 8 threads then run three leaves in turn instead of two. It now schedules the leaves on the threads.
+It also took the coordinator's machine for the slowest, although the coordinator needs one core of eight at most.
+
+## What went wrong
+
+`save_leaf` loads a leaf's input, and the first version then forgot that the leaf had work in the next round. Only the worker digest test noticed, in about one run of 20 on a loaded machine,
+because every engine test restored what it saved. `SavingTheLeavesChangesNoResult` now covers that.

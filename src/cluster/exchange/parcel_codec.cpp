@@ -1,0 +1,127 @@
+#include "cluster/exchange/parcel_codec.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/prefetch.hpp"
+#include "cluster/exchange/varint.hpp"
+
+namespace spray::cluster {
+namespace {
+
+// Encoded bytes. Their batches, about eight times as large, then stay in the L1 cache.
+constexpr std::size_t kDecodedGroupSize = 2048;
+
+struct EncodedBatch {
+  std::uint32_t rank;
+  std::uint32_t leaf;
+  std::size_t offset;
+  std::size_t size;
+};
+
+}  // namespace
+
+std::vector<Parcel> ParcelWriter::add_batches(std::span<const engine::Batch> batches,
+                                              std::size_t min_size) {
+  thread_local BatchEncoder encoder;
+  thread_local std::vector<EncodedBatch> entries;
+  encoder.clear_output();
+  entries.clear();
+  for (const engine::Batch& batch : batches) {
+    const std::size_t offset = encoder.get_output().size();
+    entries.push_back({leaf_owners_[batch.destination_leaf], batch.destination_leaf, offset,
+                       encoder.encode_batch(model_, batch).size()});
+  }
+  std::ranges::sort(entries, {}, [](const EncodedBatch& entry) {
+    return std::uint64_t{entry.rank} << 32 | entry.leaf;
+  });
+  std::vector<Parcel> parcels;
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    const std::uint32_t rank = entry->rank;
+    OpenParcel& parcel = open_parcels_[rank];
+    const std::lock_guard lock(parcel.mutex);
+    for (; entry != entries.end() && entry->rank == rank; ++entry) {
+      const ByteSpan bytes = encoder.get_output().subspan(entry->offset, entry->size);
+      parcel.batches.insert(parcel.batches.end(), bytes.begin(), bytes.end());
+      append_varint(entry->leaf, parcel.index);
+      append_varint(entry->size, parcel.index);
+    }
+    if (parcel.batches.size() >= min_size) {
+      parcels.push_back(close_parcel(rank));
+    }
+  }
+  return parcels;
+}
+
+std::vector<Parcel> ParcelWriter::take_parcels() {
+  std::vector<Parcel> parcels;
+  for (std::uint32_t rank = 0; rank < open_parcels_.size(); ++rank) {
+    if (!open_parcels_[rank].index.empty()) {
+      parcels.push_back(close_parcel(rank));
+    }
+  }
+  return parcels;
+}
+
+Parcel ParcelWriter::close_parcel(std::uint32_t rank) {
+  OpenParcel& parcel = open_parcels_[rank];
+  parcel.batches.insert(parcel.batches.end(), parcel.index.rbegin(), parcel.index.rend());
+  parcel.index.clear();
+  Bytes next_batches;
+  next_batches.reserve(parcel.batches.size() * 5 / 4);
+  return {rank, std::exchange(parcel.batches, std::move(next_batches))};
+}
+
+ParcelReader::ParcelReader(const engine::Model& model, std::uint32_t thread_count)
+    : inputs_(model.topology.get_leaf_count()) {
+  while (decoders_.size() < thread_count) {
+    decoders_.push_back({BatchDecoder(model)});
+  }
+}
+
+std::span<const std::uint32_t> ParcelReader::set_parcels(std::vector<Parcel> parcels) {
+  for (const std::uint32_t leaf : used_leaves_) {
+    inputs_[leaf].batches.clear();
+    inputs_[leaf].taken_count = 0;
+  }
+  used_leaves_.clear();
+  parcels_ = std::move(parcels);
+  for (const Parcel& parcel : parcels_) {
+    auto batch = parcel.contents.begin();
+    for (auto entry = parcel.contents.rbegin(); entry.base() != batch;) {
+      const std::uint64_t leaf = read_varint(entry, std::reverse_iterator(batch));
+      const std::uint64_t size = read_varint(entry, std::reverse_iterator(batch));
+      SPRAY_CHECK(leaf < inputs_.size() && std::cmp_less_equal(size, entry.base() - batch));
+      if (inputs_[leaf].batches.empty()) {
+        used_leaves_.push_back(static_cast<std::uint32_t>(leaf));
+      }
+      batch = batch + std::ssize(inputs_[leaf].batches.emplace_back(batch, size));
+    }
+  }
+  return used_leaves_;
+}
+
+std::span<const engine::Batch* const> ParcelReader::take_batches(std::uint32_t leaf,
+                                                                 std::uint32_t thread) {
+  LeafInput& input = inputs_[leaf];
+  BatchDecoder& decoder = decoders_[thread].decoder;
+  if (input.taken_count == 0) {
+    decoder.release_batches();
+  }
+  const std::span<const ByteSpan> batches = std::span(input.batches).subspan(input.taken_count);
+  const auto count_group = [](std::span<const ByteSpan> candidates) {
+    std::size_t count = 0;
+    for (std::size_t size = 0; count < candidates.size() && size < kDecodedGroupSize; ++count) {
+      size += candidates[count].size();
+    }
+    return count;
+  };
+  const std::size_t count = count_group(batches);
+  input.taken_count += count;
+  for (const ByteSpan batch : batches.subspan(count, count_group(batches.subspan(count)))) {
+    prefetch_elements(batch.first(std::min(batch.size(), kDecodedGroupSize)));
+  }
+  return decoder.decode_batches(leaf, batches.first(count));
+}
+
+}  // namespace spray::cluster

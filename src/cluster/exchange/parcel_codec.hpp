@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "cluster/exchange/batch_codec.hpp"
+#include "cluster/exchange/exchange.hpp"
+
+// A parcel holds encoded batches, and then their index in reverse byte order: two varints for each,
+// its destination leaf and its size. The receiver sorts the batches by leaf without touching them.
+namespace spray::cluster {
+
+// Collects one owner's outbound batches by rank.
+class ParcelWriter {
+ public:
+  // Both references must outlive the writer.
+  ParcelWriter(const engine::Model& model, std::span<const std::uint32_t> leaf_owners,
+               std::uint32_t owner_count)
+      : model_(model), leaf_owners_(leaf_owners), open_parcels_(owner_count) {}
+
+  // Returns the parcels that have reached `min_size` bytes. Thread-safe.
+  std::vector<Parcel> add_batches(std::span<const engine::Batch> batches, std::size_t min_size);
+  // Returns all others.
+  std::vector<Parcel> take_parcels();
+
+ private:
+  struct alignas(64) OpenParcel {
+    std::mutex mutex;
+    Bytes batches;
+    Bytes index;
+  };
+
+  Parcel close_parcel(std::uint32_t rank);
+
+  const engine::Model& model_;
+  std::span<const std::uint32_t> leaf_owners_;
+  std::vector<OpenParcel> open_parcels_;  // By rank.
+};
+
+// Holds one round's inbound parcels, and decodes a leaf's batches on the thread that runs it.
+class ParcelReader {
+ public:
+  ParcelReader(const engine::Model& model, std::uint32_t thread_count);
+
+  // Replaces the parcels, all of whose batches must have been taken. Returns the leaves that have
+  // batches. Throws RunError if an index is malformed.
+  std::span<const std::uint32_t> set_parcels(std::vector<Parcel> parcels);
+
+  // An engine::InboundLoader. Throws RunError if a batch is malformed.
+  std::span<const engine::Batch* const> take_batches(std::uint32_t leaf, std::uint32_t thread);
+
+ private:
+  struct alignas(64) LeafInput {
+    std::vector<ByteSpan> batches;
+    std::size_t taken_count = 0;
+  };
+
+  struct alignas(64) ThreadDecoder {
+    BatchDecoder decoder;
+  };
+
+  std::vector<Parcel> parcels_;
+  std::vector<LeafInput> inputs_;  // By leaf.
+  std::vector<std::uint32_t> used_leaves_;
+  std::deque<ThreadDecoder> decoders_;  // By thread.
+};
+
+}  // namespace spray::cluster
