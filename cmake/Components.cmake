@@ -66,3 +66,10 @@ function(spray_add_test name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST)
 endfunction()
+
+# The same for a program that starts no thread, in which ThreadSanitizer can find nothing.
+function(spray_add_sequential_test name)
+  if(NOT SPRAY_SANITIZERS STREQUAL "thread")
+    spray_add_test(${name} ${ARGN})
+  endif()
+endfunction()

@@ -21,7 +21,7 @@ foreach(name IN ITEMS doctored_records udp_network_faults udp_process_faults ser
   add_test(NAME checker.${name}
            COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_promises.py
                    --binary-directory $<TARGET_FILE_DIR:spray> ${check})
-  set_tests_properties(checker.${name} PROPERTIES PROCESSORS 2 SKIP_RETURN_CODE 77)
+  set_tests_properties(checker.${name} PROPERTIES COST 200 PROCESSORS 2 SKIP_RETURN_CODE 77)
 endforeach()
 
 add_test(NAME checker.completion

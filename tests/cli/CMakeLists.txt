@@ -13,6 +13,10 @@ foreach(test_id ${test_ids})
   add_test(cli.${test_id} ${python} -m unittest ${test_id})
   set_tests_properties(cli.${test_id} PROPERTIES WORKING_DIRECTORY "${directory}" PROCESSORS 2
                        SKIP_REGULAR_EXPRESSION "OK \\(skipped=1\\)")
+  # The longest start first, also in a build directory that has no earlier timings.
+  if(test_id MATCHES "^(cluster|durability|forecast|resume|serve)_")
+    set_tests_properties(cli.${test_id} PROPERTIES COST 100)
+  endif()
 endforeach()
 ]]
     script_text

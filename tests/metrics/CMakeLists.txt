@@ -1,1 +1,1 @@
-spray_add_test(metrics spray_analysis)
+spray_add_sequential_test(metrics spray_analysis)

@@ -1,1 +1,1 @@
-spray_add_test(nic spray_nic)
+spray_add_sequential_test(nic spray_nic)

@@ -1,1 +1,1 @@
-spray_add_test(promises spray_fuzz)
+spray_add_sequential_test(promises spray_fuzz)

@@ -1,1 +1,1 @@
-spray_add_test(scenario spray_scenario)
+spray_add_sequential_test(scenario spray_scenario)

@@ -1,1 +1,1 @@
-spray_add_test(transport spray_transport)
+spray_add_sequential_test(transport spray_transport)

@@ -1,1 +1,1 @@
-spray_add_test(workload spray_workload)
+spray_add_sequential_test(workload spray_workload)
