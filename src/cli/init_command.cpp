@@ -39,6 +39,7 @@ hosts = 16
 #path_label = "source-route"      # Or "entropy".
 #path_selection = "adaptive"      # Baselines: "reps", "oblivious", "single-path".
 #congestion_control = "adaptive"  # Baseline: "nscc".
+#tail_parity = true
 #mtu = 4096
 #timeout = "100ms"
 

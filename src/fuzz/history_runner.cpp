@@ -191,9 +191,18 @@ class HistoryRunner {
     if (destination == isolated_nic_ || destination > kSenderCount) {
       return;
     }
-    if (const auto placement =
-            endpoints_[destination].handle_packet(packet.header, packet.member, now_)) {
-      model_.record_placement(packet.header.data.immediate, *placement);
+    transport::Endpoint& endpoint = endpoints_[destination];
+    const auto record_placement = [&](const transport::PacketHeader& header,
+                                      transport::Placement placement,
+                                      std::span<const std::byte> /*bytes*/) {
+      model_.record_placement(header.data.immediate, placement);
+    };
+    const auto placement = endpoint.handle_packet(packet.header, packet.member, now_);
+    if (placement) {
+      record_placement(packet.header, *placement, {});
+    }
+    if (transport::is_decoder_input(packet.header, packet.member, placement.has_value())) {
+      endpoint.decode_parity(packet.header, packet.member, {}, now_, record_placement);
     }
   }
 

@@ -252,6 +252,9 @@ class TraceFormatter {
     if (first.outcome == HopOutcome::kDuplicated) {
       return is_trimmed(first) ? "header" : "data";
     }
+    if (transport::is_parity(first.header)) {
+      return "parity";
+    }
     const bool is_new = sent_packets_.insert(get_data_key(first)).second;
     if (first.link.hop != Hop::kNicToLeaf) {
       return "data, joined in flight";
@@ -359,7 +362,7 @@ void PacketTrace::add_event(const HopEvent& event) {
       discards_.push_back(event);
     }
   } else if (event.enqueue_time < selection_.start_time) {
-    if (is_data(event)) {
+    if (is_data(event) && !transport::is_parity(event.header)) {
       earlier_packets_.insert(get_data_key(event));
     }
   } else if (events_.size() < kMaxEventCount) {

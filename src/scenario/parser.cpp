@@ -24,11 +24,12 @@ constexpr auto kBlockKeys = make_names("traffic", "fault", "fault_process");
 
 transport::TransportConfig parse_transport(const ValueReader& value) {
   const TableReader table(value, make_names("path_label", "path_selection", "congestion_control",
-                                            "mtu", "timeout", "initial_sequence"));
+                                            "tail_parity", "mtu", "timeout", "initial_sequence"));
   transport::TransportConfig config;
   table.read_enum("path_label", config.path_label);
   table.read_enum("path_selection", config.path_selection);
   table.read_enum("congestion_control", config.congestion_control);
+  table.read_boolean("tail_parity", config.tail_parity);
   table.read_size("mtu", config.mtu, transport::kMinMtu, transport::kMaxMtu);
   table.read_duration("timeout", config.timeout, 1us, kMaxDelay);
   table.read_integer("initial_sequence", config.initial_sequence, 0, UINT32_MAX);

@@ -19,6 +19,7 @@ struct TransportConfig {
   PathLabel path_label = PathLabel::kSourceRoute;
   PathSelection path_selection = PathSelection::kAdaptive;
   CongestionControl congestion_control = CongestionControl::kAdaptive;
+  bool tail_parity = true;  // With adaptive path selection and congestion control, on a fabric.
   std::uint32_t mtu = 4096;
   Picoseconds timeout = std::chrono::milliseconds{100};
   // First sequence number of every connection; a value near 2^32 exercises wraparound.

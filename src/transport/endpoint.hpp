@@ -48,6 +48,13 @@ class Endpoint {
   [[nodiscard]] std::optional<Placement> handle_packet(const PacketHeader& header, Member member,
                                                        Picoseconds now);
 
+  // Call after handle_packet if is_decoder_input(). Otherwise only retransmissions repair losses.
+  void decode_parity(const PacketHeader& header, Member member, BlockPayload payload,
+                     Picoseconds now, const RepairHandler& handle_repair) {
+    receiver_.decode_parity(nic_, health_, header, member, payload, now, handle_repair);
+    update_deadline();
+  }
+
   // A shortcut for most data packets, whose `member` has no mark but ECN. Unless it refuses, it has
   // the effect of handle_packet, whose placement would be one MTU at `address`; no write completes.
   [[nodiscard]] PlainResult try_place_member(const PacketHeader& header, Member member,
@@ -102,7 +109,8 @@ class Endpoint {
   }
 
   // Runs expired timers, and fills `stripe` if there is one to send now. Every byte of `stripe` is
-  // then defined. After it returns false, get_next_deadline() is later than `now`.
+  // then defined. visit_parity_row gives the payload of a parity packet. After it returns false,
+  // get_next_deadline() is later than `now`.
   [[nodiscard]] bool poll_stripe(Picoseconds now, Stripe& stripe);
   // Of the latest data stripe. With PathTraits::has_member_labels, the driver sends each member
   // with its own label, and PacketHeader::label routes only the ACK.
@@ -182,7 +190,8 @@ class Endpoint {
   Placement placement{};
   bool is_new = false;
   if (header.kind == PacketKind::kData) {
-    is_new = receiver_.handle_data(nic_, health_, header, member, now, placement);
+    is_new =
+        !is_parity(header) && receiver_.handle_data(nic_, health_, header, member, now, placement);
     if (health_.is_port_retired(member.plane)) [[unlikely]] {
       health_.record_retired_arrival(nic_, member.plane, now);
     }

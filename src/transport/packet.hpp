@@ -92,16 +92,22 @@ inline constexpr std::uint32_t kBootCountMask = (1U << kBootCountBitCount) - 1;
 
 struct DataFields {
   static constexpr std::uint64_t kWriteSizeMask = (std::uint64_t{1} << kWriteSizeBitCount) - 1;
+  // This `parity_row_count` makes the members parity packets. `sequence` and `packet_index` are
+  // then those of the block's first packet, and `stripe_id` is the row of member 0.
+  static constexpr std::uint32_t kIsParity = 15;
 
   std::uint64_t remote_offset;  // Of the write's first byte, in the region of `key`.
   std::uint64_t write_size : kWriteSizeBitCount;
   std::uint64_t boot_count : kBootCountBitCount;  // The low bits of WriteRequest::peer_boot_count.
   std::uint64_t weight_bits : 16;                 // Of a CompactNumber, as in QueryFields.
-  std::uint32_t packet_index;                     // Of member 0, in the write.
+  std::uint32_t packet_index : 28;                // Of member 0, in the write.
+  std::uint32_t parity_row_count : 4;             // Of the members' parity block; 0 outside one.
   MemoryKey key;
   std::uint32_t immediate;
   std::uint16_t unacknowledged_count;  // `sequence` minus the sender's cumulative sequence.
   std::uint16_t stripe_id;             // The low bits of the index of the sender's record.
+
+  void set_packet_index(std::uint32_t index) { packet_index = index & 0xfffffffU; }
 };
 
 // PacketHeader::sequence of an ACK is the cumulative sequence: every earlier packet is placed.
@@ -262,6 +268,14 @@ struct alignas(4) Member {
 
 // Data queues in a port's data class; everything else, in its control class.
 inline bool is_data_class(const PacketHeader& header) { return header.kind == PacketKind::kData; }
+
+// Whether `header` is that of a parity block's data or parity packets.
+inline bool is_in_parity_block(const PacketHeader& header) {
+  return is_data_class(header) && header.data.parity_row_count != 0;
+}
+inline bool is_parity(const PacketHeader& header) {
+  return is_data_class(header) && header.data.parity_row_count == DataFields::kIsParity;
+}
 
 // Whether the control packet `header` queues with the trimmed headers, where it displaces no other
 // control packet and takes at most half of a link from the data.

@@ -70,6 +70,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
                  16.0F * static_cast<float>(port_count), 0x1p15F));
 
   nic_count = fabric.get_nic_count();
+  sends_parity = config.tail_parity && grants_rates && paths.retires_planes;
 
   if (grants_rates && fabric.spine_count < fabric.nics_per_leaf) {
     slot_time = packet_time * fabric.nics_per_leaf / fabric.spine_count;

@@ -81,6 +81,7 @@ struct Profile {
   PathTraits paths;            // Of the PathPolicy.
   bool grants_rates = false;   // The CongestionController has receivers pace their senders.
   bool paces_uplinks = false;  // It does, and the leaves are oversubscribed.
+  bool sends_parity = false;
 
   Picoseconds packet_time{};       // Serialization of a full data packet.
   Picoseconds header_time{};       // Serialization of a control packet.

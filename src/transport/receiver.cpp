@@ -118,6 +118,31 @@ std::optional<std::uint32_t> draw_second_reply_plane(NicContext& nic, std::uint3
 
 }  // namespace
 
+void Receiver::decode_parity(NicContext& nic, const PathHealth& health, const PacketHeader& header,
+                             Member member, BlockPayload payload, Picoseconds now,
+                             const RepairHandler& handle_repair) {
+  Connection* connection = connections_.find(header.source);
+  if (connection == nullptr || connection->incarnation != header.incarnation) {
+    std::uint32_t slot_hint = kNoIndex;
+    connection =
+        open_connection(nic, header, header.data.unacknowledged_count,
+                        {get_write_sequences(*nic.profile, header).end, {}}, now, slot_hint);
+  }
+  const auto place_repair = [&](const PacketHeader& repaired, std::span<const std::byte> bytes) {
+    PendingAck unsent_ack{};
+    if (Placement placement{}; place_packet(nic, *connection, unsent_ack, repaired, 0, placement)) {
+      handle_repair(repaired, placement, bytes);
+    }
+  };
+  // The block's ACK also replaces that of its last stripe, if that is lost.
+  if (connection != nullptr &&
+      parity_.add_packet(*nic.profile, tracker_, connection->placed, header, member.index, payload,
+                         std::ref(place_repair))) {
+    send_announcement(nic, health, header.source, {PlaneMask{1} << member.plane, header.label},
+                      now);
+  }
+}
+
 void Receiver::handle_query(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                             Member member, Picoseconds now) {
   const QueryFields& query = header.query;
@@ -517,7 +542,7 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
   }
   while (const std::optional<NicId> source = connections_.find_next_key(announcement_slot_)) {
     if (connections_.find(*source)->sender.share.is_active) {
-      send_announcement(nic, health, *source, now);
+      send_announcement(nic, health, *source, {nic.location.plane_mask, nic.draw_label()}, now);
       return;
     }
   }
@@ -531,22 +556,22 @@ void Receiver::queue_grant(NicContext& nic, const PathHealth& health, Picosecond
     Connection& connection = *connections_.find(source);
     connection.sender.has_reduced_grant = false;
     if (connection.has_incomplete_write()) {
-      send_announcement(nic, health, source, now);
+      send_announcement(nic, health, source, {nic.location.plane_mask, nic.draw_label()}, now);
     }
   }
 }
 
 void Receiver::send_announcement(NicContext& nic, const PathHealth& health, NicId source,
-                                 Picoseconds now) {
+                                 ReturnRoute route, Picoseconds now) {
   const Connection& connection = *connections_.find(source);
   PendingAck ack{};
   ack.source = source;
   ack.connection_slot = kNoIndex;
   ack.incarnation = connection.incarnation;
   ack.sequence = connection.placed.cumulative - nic.profile->sequence_range;  // Of no open stripe.
-  ack.label = nic.draw_label();
+  ack.label = route.label;
   ack.open_time = now;
-  ack.return_planes = nic.location.plane_mask;
+  ack.return_planes = route.planes;
   send_ack(nic, health, ack, 0, now);
 }
 
@@ -581,7 +606,7 @@ bool Receiver::is_placed(const PacketHeader& header, std::uint32_t member_index)
 std::size_t Receiver::get_memory_size() const {
   return connections_.get_memory_size() + regions_.get_memory_size() + acks_.get_memory_size() +
          deliveries_.get_memory_size() + reduced_senders_.get_memory_size() +
-         tracker_.get_memory_size() + slots_.get_memory_size();
+         tracker_.get_memory_size() + slots_.get_memory_size() + parity_.get_memory_size();
 }
 
 }  // namespace spray::transport

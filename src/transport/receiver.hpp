@@ -6,6 +6,7 @@
 #include "transport/ack_coalescer.hpp"
 #include "transport/congestion/rate_granter.hpp"
 #include "transport/congestion/retransmission_slots.hpp"
+#include "transport/parity/parity_decoder.hpp"
 #include "transport/path/path_health.hpp"
 #include "transport/path/port_weights.hpp"
 #include "transport/prefetch_level.hpp"
@@ -22,6 +23,11 @@ enum class PlainResult : std::uint8_t {
   kPlaced,        // No deadline has changed.
   kAcknowledged,  // Placed, as the last member of its stripe.
 };
+
+// Places a packet that parity has repaired: member 0 of the header, with the first bytes of the
+// span.
+using RepairHandler =
+    std::function<void(const PacketHeader&, Placement, std::span<const std::byte>)>;
 
 // The receiving half of an endpoint: validates and places packets, completes writes in order, and
 // acknowledges.
@@ -47,6 +53,9 @@ class Receiver {
   [[nodiscard]] PlainResult try_place_member(NicContext& nic, const PathHealth& health,
                                              const PacketHeader& header, Member member,
                                              Picoseconds now, std::uint64_t& address);
+  void decode_parity(NicContext& nic, const PathHealth& health, const PacketHeader& header,
+                     Member member, BlockPayload payload, Picoseconds now,
+                     const RepairHandler& handle_repair);
   [[gnu::noinline]] void handle_query(NicContext& nic, const PathHealth& health,
                                       const PacketHeader& header, Member member, Picoseconds now);
   void handle_probe(NicContext& nic, const PathHealth& health, const PacketHeader& header,
@@ -102,7 +111,7 @@ class Receiver {
             next_expiry_time_, trim_share_, mark_share_, next_ack_plane_, announced_planes_,
             announcement_slot_, next_announcement_time_, reduced_senders_, port_weights_);
     archive(rejections_, started_writes_, boot_count_, slots_, retransmission_slots_,
-            silent_planes_, high_priority_time_);
+            silent_planes_, high_priority_time_, parity_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
   }
@@ -135,6 +144,11 @@ class Receiver {
   struct Backlog {
     std::uint32_t end_sequence;  // Of its own write.
     CompactNumber weight;
+  };
+
+  struct ReturnRoute {
+    PlaneMask planes;
+    std::uint16_t label;
   };
 
   // A completion that waits for the packets before `sequence`, the end of its write.
@@ -186,7 +200,8 @@ class Receiver {
   [[gnu::noinline]] void queue_announcement(NicContext& nic, const PathHealth& health,
                                             Picoseconds now);
   [[gnu::noinline]] void queue_grant(NicContext& nic, const PathHealth& health, Picoseconds now);
-  void send_announcement(NicContext& nic, const PathHealth& health, NicId source, Picoseconds now);
+  void send_announcement(NicContext& nic, const PathHealth& health, NicId source, ReturnRoute route,
+                         Picoseconds now);
   void close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack, Picoseconds now);
 
   FlatMap<Connection> connections_;
@@ -214,6 +229,7 @@ class Receiver {
   FlatMap<Region> regions_;
   RejectionTable rejections_;
   StartedWrites started_writes_;
+  ParityDecoder parity_;
   std::uint32_t boot_count_ = 0;
 };
 
@@ -305,7 +321,7 @@ class Receiver {
   // The duplicate check comes first: the region of a completed write may be revoked by now.
   const std::uint32_t sequence = header.sequence + member_index;
   if (tracker_.contains(connection.placed, sequence)) [[unlikely]] {
-    ++nic.counters.spurious_packets;
+    nic.counters.spurious_packets += parity_.take_repair(header.source, sequence) ? 0 : 1;
     return false;
   }
   // Every packet is checked against the whole write, so a rejected write changes no byte.
@@ -336,7 +352,9 @@ class Receiver {
   placement = {region->base_address + data.remote_offset + write_offset, size};
   const std::uint32_t member_count = count_bits(header.plane_mask);
   const bool ends_write = get_write_offset(header, member_count, mtu) >= data.write_size;
-  ack.plain_members = make_member_mask(member_count - (ends_write ? 1 : 0));
+  ack.plain_members = data.parity_row_count != 0
+                          ? MemberMask{0}
+                          : make_member_mask(member_count - (ends_write ? 1 : 0));
   ack.address = placement.address - std::uint64_t{member_index} * mtu;
   return true;
 }

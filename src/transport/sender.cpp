@@ -221,7 +221,7 @@ std::size_t Sender::get_memory_size() const {
          recovery_.get_stripes().get_memory_size() + detector_.get_memory_size() +
          paths_.get_memory_size() + uplink_balancer_.get_memory_size() +
          congestion_.get_memory_size() + connection_indices_.get_memory_size() +
-         rounds_.get_memory_size();
+         rounds_.get_memory_size() + parity_blocks_.size() * sizeof(ParityBlock);
 }
 
 }  // namespace spray::transport

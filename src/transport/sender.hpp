@@ -5,6 +5,7 @@
 #include "transport/congestion/congestion_controller.hpp"
 #include "transport/congestion/uplink_balancer.hpp"
 #include "transport/overlap_index.hpp"
+#include "transport/parity/parity_code.hpp"
 #include "transport/path/path_policy.hpp"
 #include "transport/prefetch_level.hpp"
 #include "transport/recovery/loss_detector.hpp"
@@ -93,8 +94,8 @@ class Sender {
     archive(next_send_time_, next_probe_time_, port_ready_time_, lacking_share_, detour_planes_,
             detour_connection_index_, congestion_, connections_, writes_, scheduler_,
             retransmission_queue_, local_queue_, recovery_, detector_, paths_, uplink_balancer_,
-            uplink_pacer_, connection_indices_, overlaps_, rounds_, first_incarnation_,
-            unused_incarnation_);
+            uplink_pacer_, connection_indices_, overlaps_, rounds_, parity_blocks_,
+            first_incarnation_, unused_incarnation_);
   }
 
  private:
@@ -113,6 +114,16 @@ class Sender {
     PortPacer::ReadyPorts ready;
     bool is_detour = false;  // The previous stripe has left these ports, and used their slots.
     Picoseconds wait_end_time{0};  // After Turn::kPaced.
+  };
+  // The last packets of a write, whose parity is not yet sent.
+  struct ParityBlock {
+    std::uint32_t connection_index;
+    std::uint32_t incarnation;
+    std::uint32_t write_index;
+    std::uint32_t first_sequence;
+    std::uint32_t end_sequence;
+    std::uint16_t row_count;
+    std::uint16_t next_row;
   };
 
   // sender.cpp
@@ -225,6 +236,18 @@ class Sender {
                            const SendOpportunity& opportunity);
 
   void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
+  void format_stripe(NicContext& nic, const SentStripe& sent, std::uint32_t stripe_id,
+                     Stripe& stripe);
+
+  // sender_parity.cpp
+  [[nodiscard]] float get_tail_duration() const;
+  [[nodiscard]] std::uint32_t count_parity_rows(const NicContext& nic,
+                                                std::uint32_t connection_index) const;
+  [[nodiscard]] bool is_in_tail(const Profile& profile) const;
+  [[gnu::noinline]] void open_parity_block(const NicContext& nic, std::uint32_t connection_index);
+  [[nodiscard]] bool has_ended(const ParityBlock& block) const;
+  [[gnu::noinline]] bool poll_parity(NicContext& nic, const PathHealth& health, Picoseconds now,
+                                     Stripe& stripe);
 
   // sender_feedback.cpp
   [[nodiscard]] std::uint32_t find_stripe(const PacketHeader& header, NicId peer,
@@ -297,6 +320,7 @@ class Sender {
   KeyIndex<SendConnection> connection_indices_;
   OverlapIndex overlaps_;
   RoundQueue rounds_;
+  std::vector<ParityBlock> parity_blocks_;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.
 };

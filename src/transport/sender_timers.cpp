@@ -82,12 +82,11 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
                                                           connection.flight.packet_count,
                                                           stripe.send_time);
                            })};
-  TimeoutResult result;
-  if (recovery_.begin_timeout(context, stripe_id, load)) {
-    result = detector_.visit([&](auto& detector) {
-      return detector.handle_stripe_timeout(recovery_, context, stripe_id, load);
-    });
-  }
+  const std::optional<TimeoutResult> early_result =
+      recovery_.begin_timeout(context, stripe_id, load);
+  const TimeoutResult result = early_result ? *early_result : detector_.visit([&](auto& detector) {
+    return detector.handle_stripe_timeout(recovery_, context, stripe_id, load);
+  });
   if (result.has_timed_out) {
     fail_connection(nic, index, WriteStatus::kTimeout);
     recovery_.discard_stripe(stripe_id);  // It has no timer now.

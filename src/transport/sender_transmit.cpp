@@ -125,7 +125,7 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     next_send_time_ = std::min(
         {next_send_time_, fair_time, local_queue_.is_empty() ? kNever : now + profile.packet_time});
   }
-  return false;
+  return !parity_blocks_.empty() && poll_parity(nic, health, now, stripe);
 }
 
 void Sender::schedule_connection(std::uint32_t connection_index) {
@@ -528,7 +528,15 @@ void Sender::take_new_packets(NicContext& nic, SentStripe& sent) {
   if (!connection.writes.has_unacknowledged_packets()) {
     connection.liveness.restart_timeouts(sent.send_time);
   }
-
+  // Late parity of an earlier round would take the slot of that receiver's next sender.
+  if (writes_[sent.write_index].is_ordered) [[unlikely]] {
+    std::erase_if(parity_blocks_,
+                  [&](const ParityBlock& block) { return block.write_index != sent.write_index; });
+  }
+  if (writes_[sent.write_index].parity_row_count == 0 && is_in_tail(*nic.profile)) [[unlikely]] {
+    open_parity_block(nic, sent.connection_index);
+  }
+  sent.parity_row_count = writes_[sent.write_index].parity_row_count;
   connection.writes.record_transmission(writes_, count_bits(sent.planes));
   if (writes_[sent.write_index].is_ordered &&
       connection.writes.get_current_index() != sent.write_index) [[unlikely]] {
@@ -615,15 +623,21 @@ Picoseconds Sender::estimate_slack(const Profile& profile, std::uint32_t connect
 }
 
 void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe) {
-  const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[sent.connection_index];
-  const QueuedWrite& write = writes_[sent.write_index];
   const std::uint32_t stripe_id = recovery_.add_stripe(connection, sent);
   paths_.visit(
       [&](auto& policy) { return policy.record_stripe(nic, connection, stripe_id, sent); });
+  format_stripe(nic, recovery_.get_stripes()[stripe_id], stripe_id, stripe);
+}
+
+// Fills `stripe`, and occupies its ports.
+void Sender::format_stripe(NicContext& nic, const SentStripe& sent, std::uint32_t stripe_id,
+                           Stripe& stripe) {
+  const Profile& profile = *nic.profile;
+  SendConnection& connection = connections_[sent.connection_index];
+  const QueuedWrite& write = writes_[sent.write_index];
   const std::uint32_t packet_index = sent.sequence - write.first_sequence;
-  const std::uint32_t generation =
-      recovery_.get_stripes()[stripe_id].generation & HeaderFlags::kGenerationMask;
+  const std::uint32_t generation = sent.generation & HeaderFlags::kGenerationMask;
   stripe.source_address = write.source_address + std::uint64_t{packet_index} * profile.config.mtu;
   stripe.header = {
       .source = nic.id,
@@ -635,16 +649,18 @@ void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe
                                          (write.has_immediate ? HeaderFlags::kHasImmediate : 0U)),
       .incarnation = connection.incarnation,
       .sequence = sent.sequence,
-      .data = {.remote_offset = write.remote_offset,
-               .write_size = write.size & DataFields::kWriteSizeMask,
-               .boot_count = write.peer_boot_count,
-               .weight_bits = encode_weight(profile, sent.connection_index, write).bits,
-               .packet_index = packet_index,
-               .key = write.key,
-               .immediate = write.immediate,
-               .unacknowledged_count = static_cast<std::uint16_t>(
-                   sent.sequence - connection.writes.get_acknowledged_sequence()),
-               .stripe_id = static_cast<std::uint16_t>(stripe_id)}};
+      .data = {
+          .remote_offset = write.remote_offset,
+          .write_size = write.size & DataFields::kWriteSizeMask,
+          .boot_count = write.peer_boot_count,
+          .weight_bits = encode_weight(profile, sent.connection_index, write).bits,
+          .packet_index = packet_index & 0xfffffffU,
+          .parity_row_count = sent.parity_row_count,
+          .key = write.key,
+          .immediate = write.immediate,
+          .unacknowledged_count = static_cast<std::uint16_t>(std::max(
+              compute_distance(connection.writes.get_acknowledged_sequence(), sent.sequence), 0)),
+          .stripe_id = static_cast<std::uint16_t>(stripe_id)}};
 
   const std::uint32_t last_size =
       get_payload_size(stripe.header, count_bits(sent.planes) - 1, profile.config.mtu);

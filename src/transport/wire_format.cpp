@@ -5,6 +5,7 @@
 #include "transport/bits.hpp"
 #include "transport/checksum.hpp"
 #include "transport/config.hpp"
+#include "transport/parity/parity_code.hpp"
 #include "transport/work.hpp"
 
 namespace spray::transport {
@@ -44,6 +45,8 @@ bool has_valid_fields(const PacketHeader& header, std::uint32_t member_index, st
   switch (header.kind) {
     case PacketKind::kData:
       return header.data.write_size <= kMaxWriteSize &&
+             (is_parity(header) ? header.data.stripe_id + member_count
+                                : header.data.parity_row_count) <= kMaxParityRowCount &&
              get_write_offset(header, member_count - 1, mtu) <
                  std::max<std::uint64_t>(header.data.write_size, 1);
     case PacketKind::kAck:

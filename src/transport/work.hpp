@@ -72,7 +72,8 @@ struct Placement {
 struct Counters {
   std::uint64_t data_packets = 0;  // First transmissions.
   std::uint64_t retransmitted_packets = 0;
-  std::uint64_t spurious_packets = 0;  // Data packets that arrived when already placed.
+  std::uint64_t parity_packets = 0;
+  std::uint64_t spurious_packets = 0;  // Data packets of which a copy had arrived before.
   std::uint64_t control_packets = 0;   // ACKs, NACKs, probes and notices sent.
   std::uint64_t timeouts =
       0;  // Losses detected over 6 unloaded round trips after the transmission.

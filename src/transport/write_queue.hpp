@@ -28,7 +28,8 @@ struct QueuedWrite {
   std::uint64_t peer_boot_count : kBootCountBitCount;
   bool has_immediate : 1;
   Priority priority : 1;
-  bool is_ordered : 1;  // By the RoundQueue.
+  bool is_ordered : 1;                // By the RoundQueue.
+  std::uint8_t parity_row_count : 4;  // Of its unsent packets.
   WriteStatus status;
   std::uint64_t context;
   MemoryKey key;

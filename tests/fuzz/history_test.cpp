@@ -22,6 +22,13 @@ TEST(HistoryTest, FindsNoViolation) {
   EXPECT_LT(coverage.error_count, coverage.write_count * 9 / 10);
 }
 
+// In these, a restarted receiver rejects a late packet of a stripe that parity has completed.
+TEST(HistoryTest, RejectionOfARepairedStripeStopsNoLaterWrite) {
+  for (const std::uint64_t seed : {3660U, 4939U, 12'514U}) {
+    EXPECT_EQ(check_history(seed).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
 // In these, a restarted receiver refuses packets behind a rejection that the sender never gets.
 TEST(HistoryTest, RefusedPacketsDoNotPreventATimeout) {
   for (const std::uint64_t seed : {54'621U, 67'575U}) {

@@ -16,7 +16,7 @@ transport::PacketHeader make_data_header(std::uint32_t sequence) {
   transport::PacketHeader header{};
   header.source = 3;
   header.sequence = sequence;
-  header.data.packet_index = sequence;
+  header.data.set_packet_index(sequence);
   return header;
 }
 

@@ -42,7 +42,7 @@ TEST_F(LossTimersTest, RetransmissionsHaveNoFixedPeriodWithoutTrimming) {
     for (MemberMask lost = 0; lost == 0;) {
       now = recovery.get_stripes().get_next_deadline();
       const LossRecovery::Context context = {get_nic(), health, connection, 0, now};
-      if (recovery.poll_expired_stripe(now) && recovery.begin_timeout(context, stripe_id, {})) {
+      if (recovery.poll_expired_stripe(now) && !recovery.begin_timeout(context, stripe_id, {})) {
         lost = detector.handle_stripe_timeout(recovery, context, stripe_id, {}).lost;
       }
     }

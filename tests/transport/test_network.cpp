@@ -72,17 +72,43 @@ Picoseconds TestNetwork::find_next_event_time() const {
   return time;
 }
 
+void TestNetwork::deliver_packet(const TestPacket& packet) {
+  const PacketHeader& header = packet.stripe.header;
+  const std::uint32_t mtu = profile_.config.mtu;
+  Endpoint& endpoint = endpoints_[header.destination];
+  const auto read_source = [&](std::uint64_t offset, std::uint32_t size) {
+    return std::as_bytes(
+        std::span(memories_[header.source]).subspan(packet.stripe.source_address + offset, size));
+  };
+  const auto place_payload = [&](const PacketHeader& /*header*/, Placement placement,
+                                 std::span<const std::byte> bytes) {
+    std::ranges::copy(bytes.first(placement.size),
+                      std::as_writable_bytes(std::span(memories_[header.destination]))
+                          .subspan(placement.address)
+                          .begin());
+  };
+  std::span<const std::byte> payload;
+  const auto placement = endpoint.handle_packet(header, packet.member, now_);
+  if (placement) {
+    payload = read_source(std::uint64_t{packet.member.index} * mtu, placement->size);
+    place_payload(header, *placement, payload);
+  }
+  if (decodes_parity_ && is_decoder_input(header, packet.member, placement.has_value())) {
+    std::vector<std::byte> row(mtu);
+    if (is_parity(header)) {
+      visit_parity_row(header, packet.member.index, mtu,
+                       [&](std::uint64_t offset, std::uint32_t size) {
+                         add_payload(row, read_source(offset, size));
+                       });
+      payload = std::span(row).first(get_payload_size(header, packet.member.index, mtu));
+    }
+    endpoint.decode_parity(header, packet.member, {payload, mtu}, now_, place_payload);
+  }
+}
+
 void TestNetwork::run_events() {
   while (!packets_.empty() && packets_.begin()->first <= now_) {
-    const TestPacket packet = packets_.extract(packets_.begin()).mapped();
-    const PacketHeader& header = packet.stripe.header;
-    if (const auto placement =
-            endpoints_[header.destination].handle_packet(header, packet.member, now_)) {
-      const std::uint64_t source_address =
-          packet.stripe.source_address + std::uint64_t{packet.member.index} * profile_.config.mtu;
-      std::copy_n(memories_[header.source].data() + source_address, placement->size,
-                  memories_[header.destination].data() + placement->address);
-    }
+    deliver_packet(packets_.extract(packets_.begin()).mapped());
   }
   for (NicId nic = 0; nic < endpoints_.size(); ++nic) {
     Stripe stripe{};

@@ -39,6 +39,8 @@ class TestNetwork {
 
   // Sees each packet as it is sent, may change it, and returns false to drop it.
   void set_filter(std::function<bool(TestPacket&)> filter) { filter_ = std::move(filter); }
+  // Without this, only retransmissions repair losses.
+  void enable_parity_decoding() { decodes_parity_ = true; }
   void inject_packet(const TestPacket& packet) { packets_.emplace(now_ + packet.delay, packet); }
 
   // Writes [`offset`, `offset` + `size`) of the source's memory to the same range of the
@@ -67,6 +69,7 @@ class TestNetwork {
  private:
   [[nodiscard]] Picoseconds find_next_event_time() const;
   void run_events();
+  void deliver_packet(const TestPacket& packet);
 
   Topology topology_;
   Profile profile_;
@@ -76,6 +79,7 @@ class TestNetwork {
   std::multimap<Picoseconds, TestPacket> packets_;
   std::function<bool(TestPacket&)> filter_ = [](TestPacket&) { return true; };
   Picoseconds now_{0};
+  bool decodes_parity_ = false;
   std::uint32_t shared_plane_ = 0;  // Of the latest data stripe.
 };
 

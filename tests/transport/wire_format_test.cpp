@@ -22,6 +22,7 @@ constexpr PacketHeader kHeader = {.source = 1,
                                            .boot_count = 12,
                                            .weight_bits = 11,
                                            .packet_index = 1,
+                                           .parity_row_count = 0,
                                            .key = 7,
                                            .immediate = 8,
                                            .unacknowledged_count = 1,
@@ -71,6 +72,17 @@ TEST(WireFormatTest, RejectsMembersOutsideTheStripeOrTheWrite) {
   EXPECT_FALSE(decode_bytes(encode_packet(kHeader, 3, kMtu)).has_value());
   PacketHeader header = kHeader;
   header.data.packet_index = 2;
+  EXPECT_FALSE(decode_bytes(encode_packet(header, 0, kMtu)).has_value());
+}
+
+TEST(WireFormatTest, RejectsRowsOutsideTheParityCode) {
+  PacketHeader header = kHeader;
+  header.data.parity_row_count = 9;
+  EXPECT_FALSE(decode_bytes(encode_packet(header, 0, kMtu)).has_value());
+  header.data.parity_row_count = DataFields::kIsParity;
+  header.data.stripe_id = 5;
+  EXPECT_TRUE(decode_bytes(encode_packet(header, 0, kMtu)).has_value());
+  header.data.stripe_id = 6;
   EXPECT_FALSE(decode_bytes(encode_packet(header, 0, kMtu)).has_value());
 }
 

@@ -16,6 +16,7 @@ struct CounterField {
 inline constexpr std::array kCounterFields{
     CounterField{"data", &transport::Counters::data_packets},
     CounterField{"retransmitted", &transport::Counters::retransmitted_packets},
+    CounterField{"parity", &transport::Counters::parity_packets},
     CounterField{"spurious", &transport::Counters::spurious_packets},
     CounterField{"control", &transport::Counters::control_packets},
     CounterField{"timeouts", &transport::Counters::timeouts},

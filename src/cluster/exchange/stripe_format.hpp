@@ -267,7 +267,7 @@ class StripeFormat {
     transport::DataFields& data = header.data;
     std::uint32_t first_sequence = last_sequence - data.packet_index;  // Of the write.
     transfer_rare_change(stream, actual.sequence - actual.data.packet_index, first_sequence, 9);
-    data.packet_index = header.sequence - first_sequence;
+    data.set_packet_index(header.sequence - first_sequence);
     transfer_rare_change(stream, actual.data.immediate, data.immediate, 9);
     transfer_field(stream, actual.data.unacknowledged_count, data.unacknowledged_count, 4);
     transfer_field(stream, actual.data.stripe_id, data.stripe_id, 6);

@@ -262,20 +262,29 @@ void ClientEndpoint::handle_packet(transport::PacketHeader header, transport::Me
   const bool is_first_part = (header.incarnation & kFirstPartBit) != 0;
   header.incarnation &= ~(kClientPacketBit | kFirstPartBit | kLaterPartBit);
   evidence_.count_arrival(header, member);
-  if (const auto placement = endpoint_.handle_packet(header, member, now)) {
-    SPRAY_CHECK(placement->size == payload.size());
+  const auto place_payload = [&](const transport::PacketHeader& /*header*/,
+                                 transport::Placement placement, std::span<const std::byte> bytes) {
     const transport::MemoryKey key = header.data.key ^ key_mask_;
     if (is_first_part) {
       placed_registrations_[header.source] = registrations_.at(key).number;
     }
     ClientPlacement* const last = output_.placements.empty() ? nullptr : &output_.placements.back();
     if (last != nullptr && last->key == key && last->source_nic == header.source &&
-        last->offset + last->size == placement->address) {
-      last->size += placement->size;
+        last->offset + last->size == placement.address) {
+      last->size += placement.size;
     } else {
-      output_.placements.push_back({placement->address, placement->size, key, header.source});
+      output_.placements.push_back({placement.address, placement.size, key, header.source});
     }
-    output_.payload.insert(output_.payload.end(), payload.begin(), payload.end());
+    output_.payload.insert(output_.payload.end(), bytes.begin(), bytes.begin() + placement.size);
+  };
+  const auto placement = endpoint_.handle_packet(header, member, now);
+  if (placement) {
+    SPRAY_CHECK(placement->size == payload.size());
+    place_payload(header, *placement, payload);
+  }
+  if (transport::is_decoder_input(header, member, placement.has_value())) {
+    endpoint_.decode_parity(header, member, {payload, environment_->profile.config.mtu}, now,
+                            std::ref(place_payload));
   }
   drain_completions();
 }

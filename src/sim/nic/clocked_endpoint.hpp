@@ -59,6 +59,12 @@ class ClockedEndpoint : private Endpoint {
     return Endpoint::try_place_member(header, member, now + clock_offset_, address);
   }
 
+  void decode_parity(const transport::PacketHeader& header, transport::Member member,
+                     transport::BlockPayload payload, Picoseconds now,
+                     const transport::RepairHandler& handle_repair) {
+    Endpoint::decode_parity(header, member, payload, now + clock_offset_, handle_repair);
+  }
+
   void handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
     Endpoint::handle_link_signal(plane, is_up, now + clock_offset_);
   }

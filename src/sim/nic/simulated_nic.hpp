@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <span>
@@ -109,7 +110,8 @@ class BasicSimulatedNic {
   // Takes note of a data packet to this NIC that a fault destroyed. For measurement only.
   void handle_loss(const transport::PacketHeader& header, std::uint32_t member_index,
                    std::uint32_t fault_index, Picoseconds loss_time) {
-    if (!is_client_packet(header) && !endpoint_.is_placed(header, member_index)) {
+    if (!is_client_packet(header) && !transport::is_parity(header) &&
+        !endpoint_.is_placed(header, member_index)) {
       recorder_->record_missing_packet(index_, header, member_index, fault_index, loss_time);
     }
   }
@@ -199,10 +201,22 @@ class BasicSimulatedNic {
   // before the next call.
   [[nodiscard]] std::span<const std::byte> read_payload(const transport::Stripe& stripe,
                                                         std::uint32_t member_index) const {
-    const std::uint64_t address = get_member_address(stripe, member_index);
+    const auto read_source = [&](std::uint64_t offset, std::uint32_t size) {
+      const std::uint64_t address = stripe.source_address + offset;
+      return is_client_packet(stripe.header) ? client_->read_payload(address, size)
+                                             : workload::read_source_memory(address, size);
+    };
     const std::uint32_t size = transport::get_payload_size(stripe.header, member_index, get_mtu());
-    return is_client_packet(stripe.header) ? client_->read_payload(address, size)
-                                           : workload::read_source_memory(address, size);
+    if (!transport::is_parity(stripe.header)) [[likely]] {
+      return read_source(std::uint64_t{member_index} * get_mtu(), size);
+    }
+    thread_local std::vector<std::byte> row;
+    row.assign(size, std::byte{0});
+    transport::visit_parity_row(stripe.header, member_index, get_mtu(),
+                                [&](std::uint64_t offset, std::uint32_t packet_size) {
+                                  transport::add_payload(row, read_source(offset, packet_size));
+                                });
+    return row;
   }
 
   // The earliest timer of the NIC's endpoints. kNever while the host is paused or crashed.
@@ -357,14 +371,11 @@ class BasicSimulatedNic {
         endpoint_.handle_packet(header, member, now);
     if (placement.has_value()) {
       SPRAY_CHECK((member.marks & transport::PacketMarks::kTrimmed) == 0);
-      if (memory_.place_payload(*placement, payload, now)) [[likely]] {
-        recorder_->record_placement(index_, header, member.index, placement->size, now);
-        if (endpoint_.has_completion()) [[unlikely]] {
-          recorder_->record_final_packet(header, member, now);
-        }
-      }
+      place_payload(header, member, *placement, payload, now);
     } else if (header.kind == transport::PacketKind::kData) [[unlikely]] {
-      recorder_->record_unplaced_packet(header, member, now);
+      if (!transport::is_parity(header)) {
+        recorder_->record_unplaced_packet(header, member, now);
+      }
       if ((member.marks & transport::PacketMarks::kCorruptPayload) != 0) {
         recorder_->get_evidence_collector().record_discarded_packet(
             header, member.plane, suspects::EventKind::kCorrupt, now);
@@ -373,8 +384,56 @@ class BasicSimulatedNic {
             header, member.plane, suspects::EventKind::kDuplicate, now);
       }
     }
+    if (transport::is_decoder_input(header, member, placement.has_value())) [[unlikely]] {
+      decode_parity(header, member, payload, now);
+    }
     drain_observations(now);
     drain_completions(now);
+  }
+
+  [[gnu::always_inline]] void place_payload(const transport::PacketHeader& header,
+                                            transport::Member member,
+                                            transport::Placement placement,
+                                            const workload::Payload& payload, Picoseconds now) {
+    if (memory_.place_payload(placement, payload, now)) [[likely]] {
+      recorder_->record_placement(index_, header, member.index, placement.size, now);
+      if (endpoint_.has_completion()) [[unlikely]] {
+        recorder_->record_final_packet(header, member, now);
+      }
+    }
+  }
+
+  // The content of a synthetic payload is its source address, so that is what parity must restore.
+  [[gnu::noinline]] void decode_parity(const transport::PacketHeader& header,
+                                       transport::Member member, const workload::Payload& payload,
+                                       Picoseconds now) {
+    const bool is_real = (payload.source_address & workload::kRealPayloadBit) != 0;
+    const std::uint64_t stripe_address =
+        payload.source_address - std::uint64_t{member.index} * get_mtu();
+    std::uint64_t content = transport::is_parity(header) ? 0 : payload.source_address;
+    if (transport::is_parity(header) && !is_real) {
+      transport::visit_parity_row(header, member.index, get_mtu(),
+                                  [&](std::uint64_t offset, std::uint32_t /*size*/) {
+                                    content ^= stripe_address + offset;
+                                  });
+    }
+    const auto place_repair = [&](const transport::PacketHeader& repaired,
+                                  transport::Placement placement,
+                                  std::span<const std::byte> bytes) {
+      std::uint64_t address = stripe_address + transport::get_write_offset(repaired, 0, get_mtu()) -
+                              transport::get_write_offset(header, 0, get_mtu());
+      if (!is_real) {
+        std::memcpy(&address, bytes.data(), sizeof(address));
+      }
+      place_payload(repaired, {0, member.plane, member.marks}, placement,
+                    {address, bytes.first(is_real ? placement.size : 0), /*is_corrupt=*/false},
+                    now);
+    };
+    endpoint_.decode_parity(
+        header, member,
+        is_real ? transport::BlockPayload{payload.bytes, get_mtu()}
+                : transport::BlockPayload{std::as_bytes(std::span(&content, 1)), sizeof(content)},
+        now, std::ref(place_repair));
   }
 
   // The host is paused or crashed.

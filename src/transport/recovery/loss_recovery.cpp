@@ -5,6 +5,8 @@
 namespace spray::transport {
 namespace {
 
+constexpr std::uint64_t kLossyPacketCount = 100'000;
+
 // Calls `visit` with each SentRoute that carries one of `members`.
 template <typename Visitor>
 void visit_routes(const SentStripe& stripe, MemberMask members, Visitor visit) {
@@ -56,6 +58,7 @@ void LossRecovery::take_lost_packets(NicContext& nic, SendConnection& connection
   const std::uint32_t packet_count = count_bits(sent.planes);
   sent.write_index = lost_stripe.write_index;
   sent.sequence = lost_stripe.sequence + first_member;
+  sent.parity_row_count = lost_stripe.parity_row_count;
   sent.timer_jitter = draw_timer_jitter(nic);
   resolve_members(
       connection, lost_stripe,
@@ -249,12 +252,21 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
   stripe.has_congestion = stripe.has_congestion || trimmed != 0 ||
                           (!profile.has_trimming && (ack.marked & arrived) != 0 &&
                            result.queueing_delay > convert_to_float(profile.drain_time * 3 / 4));
-  resolve_members(connection, stripe,
-                  ack.placed | connection.writes.find_acknowledged_members(stripe.sequence));
+  const bool is_accepted = ack.status == static_cast<std::uint8_t>(WriteStatus::kOk);
+  auto placed = static_cast<MemberMask>(
+      ack.placed | connection.writes.find_acknowledged_members(stripe.sequence));
+  // A few members that were placed without arriving were repaired. Their timer decides whether they
+  // are late or lost. Otherwise an earlier ACK is the likelier loss.
+  if (const auto repaired =
+          static_cast<MemberMask>(placed & stripe.outstanding & ~(arrived | trimmed | corrupt));
+      stripe.parity_row_count != 0 && is_accepted && count_bits(repaired) <= count_bits(arrived)) {
+    placed ^= repaired;
+  }
+  resolve_members(connection, stripe, placed);
   stripe.has_placed_member = stripe.has_placed_member || ack.placed != 0;
   stripe.has_query_reply = (ack.arrived | ack.trimmed | ack.corrupt) == 0;
   const MemberMask unplaced = stripe.outstanding | stripe.lost;
-  if (ack.status != static_cast<std::uint8_t>(WriteStatus::kOk)) {
+  if (!is_accepted) {
     resolve_members(connection, stripe, unplaced);
   }
   if (const MemberMask refused = (trimmed | corrupt) & stripe.outstanding; refused != 0) {
@@ -270,21 +282,34 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
   return unplaced;
 }
 
-bool LossRecovery::begin_timeout(const Context& context, std::uint32_t stripe_id,
-                                 const SenderLoad& load) {
+std::optional<TimeoutResult> LossRecovery::begin_timeout(const Context& context,
+                                                         std::uint32_t stripe_id,
+                                                         const SenderLoad& load) {
   SentStripe& stripe = stripes_[stripe_id];
   if (stripe.outstanding == 0) {
     confirm_losses(context, stripe, load);
   } else if (context.health.has_penalties() && await_delayed_routes(context, stripe_id)) {
-    return false;
+    return TimeoutResult{};
   }
-  resolve_members(context.connection, stripe,
-                  context.connection.writes.find_acknowledged_members(stripe.sequence));
+  const MemberMask placed = context.connection.writes.find_acknowledged_members(stripe.sequence);
+  // Parity has repaired the missing members. They need no retransmission, but are evidence.
+  if (stripe.parity_row_count != 0 && stripe.outstanding != 0 &&
+      (stripe.outstanding & ~placed) == 0 &&
+      (stripe.has_sibling || count_bits(stripe.planes) == 1) &&
+      !load.has_overflow_evidence(stripe)) {
+    stripe.is_attributed = stripe.has_sibling;
+    if (stripe.is_attributed) {
+      attribute_losses(context, stripe, stripe.outstanding, load.congestion.may_overflow);
+    }
+    suspect_members(context, stripe_id);
+    return TimeoutResult{.lost = declare_lost(context, stripe_id), .is_route_loss = true};
+  }
+  resolve_members(context.connection, stripe, placed);
   if (stripe.outstanding == 0) {
     release_if_resolved(stripe_id);
-    return false;
+    return TimeoutResult{};
   }
-  return true;
+  return std::nullopt;
 }
 
 // Declares the packets in `stripe.suspected` lost, and reports their routes to path health.
@@ -293,6 +318,10 @@ void LossRecovery::confirm_losses(const Context& context, SentStripe& stripe,
   if (!stripe.is_attributed && !load.has_overflow_evidence(stripe) &&
       context.connection.liveness.last_progress_time > stripe.send_time) {
     attribute_losses(context, stripe, stripe.suspected, load.congestion.may_overflow);
+    stripe.is_attributed = true;
+  }
+  if (stripe.is_attributed && !load.congestion.may_overflow) {
+    lossy_end_count_ = context.nic.counters.data_packets + kLossyPacketCount;
   }
   report_losses(context, stripe, std::exchange(stripe.suspected, 0));
 }
@@ -416,7 +445,8 @@ void LossRecovery::report_losses(const Context& context, const SentStripe& strip
 void LossRecovery::cancel_losses(const Context& context, SentStripe& stripe, const AckFields& ack) {
   // A query overtakes the retransmission, so what its reply shows placed came by the original
   // route.
-  const bool is_query_reply = (ack.arrived | ack.trimmed | ack.corrupt) == 0;
+  const bool is_query_reply =
+      (ack.arrived | ack.trimmed | ack.corrupt) == 0 && stripe.parity_row_count == 0;
   const auto delivered = static_cast<MemberMask>(
       stripe.suspected & (is_query_reply ? ack.placed : ack.arrived | ack.trimmed));
   if (delivered == 0) {

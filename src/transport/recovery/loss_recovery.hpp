@@ -115,9 +115,10 @@ class LossRecovery {
   [[nodiscard]] std::optional<std::uint32_t> poll_expired_stripe(Picoseconds now) {
     return stripes_.poll_expired_stripe(now);
   }
-  // Takes the expiry of the stripe's timer. Returns whether the LossDetector must handle it.
-  [[nodiscard]] bool begin_timeout(const Context& context, std::uint32_t stripe_id,
-                                   const SenderLoad& load);
+  // Takes the expiry of the stripe's timer. Returns nothing if the LossDetector must handle it.
+  [[nodiscard]] std::optional<TimeoutResult> begin_timeout(const Context& context,
+                                                           std::uint32_t stripe_id,
+                                                           const SenderLoad& load);
 
   // For a LossDetector. The outstanding members are about to be declared lost, and have two more
   // round trips to turn up.
@@ -137,11 +138,15 @@ class LossRecovery {
   }
   // Whether a route has lately lost a packet.
   [[nodiscard]] bool has_recent_fault(Picoseconds now) const { return now < fault_end_time_; }
+  // Whether a loss was confirmed, by the packets that were sent since. Idle time does not end it.
+  [[nodiscard]] bool is_lossy(const NicContext& nic) const {
+    return nic.counters.data_packets < lossy_end_count_;
+  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(rtt_, unacknowledged_count_, stripes_, fault_end_time_, only_connection_index_,
-            is_round_trip_confirmed_);
+    archive(rtt_, unacknowledged_count_, stripes_, fault_end_time_, lossy_end_count_,
+            only_connection_index_, is_round_trip_confirmed_);
   }
 
  private:
@@ -165,6 +170,7 @@ class LossRecovery {
   std::uint32_t unacknowledged_count_ = 0;
   SentStripes stripes_;
   Picoseconds fault_end_time_{0};
+  std::uint64_t lossy_end_count_ = 0;  // Of Counters::data_packets.
 
   // That of every stripe since none was unacknowledged, or kNoIndex if they differ.
   std::uint32_t only_connection_index_ = kNoIndex;

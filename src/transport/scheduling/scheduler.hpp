@@ -85,6 +85,7 @@ class Scheduler {
   [[nodiscard]] State get_state(std::uint32_t index) const { return entries_[index].state; }
   // Wire bytes that were never sent.
   [[nodiscard]] float get_backlog(std::uint32_t index) const { return entries_[index].backlog; }
+  [[nodiscard]] std::int64_t get_backlog_sum() const { return backlog_sum_; }
   // The size by which the receiver weighs the connection: the backlog at its latest post, reduced
   // while the NIC's backlog is recent. Senders that meet at a receiver are then served rather
   // in their order, and the first moves on sooner (journal/scheduling.md).

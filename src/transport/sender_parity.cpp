@@ -1,0 +1,117 @@
+#include "transport/sender.hpp"
+
+namespace spray::transport {
+
+// A loss in this time before the end of the data is detected only after that end.
+float Sender::get_tail_duration() const {
+  return 1.5F * convert_to_float(recovery_.get_rtt().get_query_timeout());
+}
+
+bool Sender::is_in_tail(const Profile& profile) const {
+  return profile.sends_parity &&
+         static_cast<float>(scheduler_.get_backlog_sum()) <=
+             get_tail_duration() * profile.byte_rate * profile.equal_uplink_share;
+}
+
+// For a block of the connection's unsent packets of its current write. 0 if none is due.
+std::uint32_t Sender::count_parity_rows(const NicContext& nic,
+                                        std::uint32_t connection_index) const {
+  const Profile& profile = *nic.profile;
+  const SendConnection& connection = connections_[connection_index];
+  const std::uint32_t packet_count = connection.writes.count_current_packets(writes_);
+  // Rows can delay other senders' data. Unless losses are likely, they add at most 1% to a write.
+  const std::uint32_t budget = writes_[connection.writes.get_current_index()].packet_count / 100;
+  // At a known bottleneck they all displace data, and must not do so for long.
+  const float window = get_window_size(profile, connection_index);
+  if (connection.is_uplink_paced ||
+      window < 0.4F * scheduler_.get_share(connection_index) * profile.bandwidth_delay_product) {
+    const float tail_count = window * get_tail_duration() / convert_to_float(profile.round_trip);
+    return static_cast<float>(packet_count) <= tail_count ? std::min(budget, packet_count / 32) : 0;
+  }
+  // A row has the size of the packet with its index, so the rows must end before a short last one.
+  const std::uint32_t row_count = (packet_count + 15) / 16;
+  const bool may_be_incast = connection.paths.has_many_senders && connection.has_unhinted_write;
+  return recovery_.is_lossy(nic) && !may_be_incast ? row_count : std::min(budget, row_count);
+}
+
+// Protects the rest of the connection's current write, if that is worth a row.
+void Sender::open_parity_block(const NicContext& nic, std::uint32_t connection_index) {
+  const SendConnection& connection = connections_[connection_index];
+  QueuedWrite& write = writes_[connection.writes.get_current_index()];
+  const std::uint32_t row_count =
+      std::min(count_parity_rows(nic, connection_index), kMaxParityRowCount);
+  if (row_count == 0) {
+    return;
+  }
+  std::erase_if(parity_blocks_, [&](const ParityBlock& block) { return has_ended(block); });
+  std::uint32_t total_count = row_count;
+  for (const ParityBlock& block : parity_blocks_) {
+    total_count += block.row_count;
+  }
+  if (total_count > kParityAccumulatorCount) {
+    return;
+  }
+  write.parity_row_count = row_count & 0xfU;
+  parity_blocks_.push_back({.connection_index = connection_index,
+                            .incarnation = connection.incarnation,
+                            .write_index = connection.writes.get_current_index(),
+                            .first_sequence = connection.writes.get_next_sequence(),
+                            .end_sequence = write.get_end_sequence(),
+                            .row_count = static_cast<std::uint16_t>(row_count),
+                            .next_row = 0});
+}
+
+bool Sender::has_ended(const ParityBlock& block) const {
+  const SendConnection& connection = connections_[block.connection_index];
+  return block.next_row == block.row_count || connection.incarnation != block.incarnation ||
+         compute_distance(block.end_sequence, connection.writes.get_acknowledged_sequence()) >= 0;
+}
+
+// Sends rows of a block whose packets are all sent. Requires that no data can be sent now. Data
+// that waits for oversubscribed uplinks goes first too.
+bool Sender::poll_parity(NicContext& nic, const PathHealth& health, Picoseconds now,
+                         Stripe& stripe) {
+  const Profile& profile = *nic.profile;
+  std::erase_if(parity_blocks_, [&](const ParityBlock& block) { return has_ended(block); });
+  const auto block = std::ranges::find_if(parity_blocks_, [&](const ParityBlock& other) {
+    const SendConnection& connection = connections_[other.connection_index];
+    return compute_distance(other.end_sequence, connection.writes.get_next_sequence()) >= 0 &&
+           !connection.awaits_route() && (!connection.is_uplink_paced || is_draining());
+  });
+  if (block == parity_blocks_.end()) {
+    return false;
+  }
+  const SendConnection& connection = connections_[block->connection_index];
+  PlaneMask planes = get_peer_planes(nic, connection.paths, health.get_transmit_planes(nic));
+  planes = select_nonempty(planes & ~connection.paths.symptom_runs.get_suspect_planes(), planes);
+  const Picoseconds ready_time = nic.ports.find_earliest_idle_time(planes);
+  if (ready_time > now) {
+    next_send_time_ = std::min(next_send_time_, ready_time);
+    return false;
+  }
+  const Route route =
+      select_route(nic, health, block->connection_index, nullptr, /*uses_turn=*/false,
+                   nic.ports.find_ready_ports(planes, now, profile.packet_time * 7 / 8), now);
+  if (route.planes == 0) {
+    next_send_time_ = std::min(next_send_time_, now + profile.packet_time);
+    return false;
+  }
+  SentStripe sent;
+  sent.send_time = now;
+  sent.connection_index = block->connection_index;
+  sent.write_index = block->write_index;
+  sent.sequence = block->first_sequence;
+  // A lost row is no evidence, so data must still take every plane of the rotation.
+  std::uint8_t next_plane = connection.next_plane;
+  sent.planes =
+      PortPacer::take_in_rotation(route.planes, block->row_count - block->next_row, next_plane);
+  sent.label = static_cast<std::uint16_t>(route.label);
+  sent.parity_row_count = DataFields::kIsParity;
+  format_stripe(nic, sent, block->next_row, stripe);
+  block->next_row = static_cast<std::uint16_t>(block->next_row + count_bits(sent.planes));
+  nic.counters.parity_packets += count_bits(sent.planes);
+  next_send_time_ = now;
+  return true;
+}
+
+}  // namespace spray::transport
