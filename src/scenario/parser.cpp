@@ -23,8 +23,9 @@ constexpr auto kTopLevelKeys = make_names("version", "seed", "fabric", "hardware
 constexpr auto kBlockKeys = make_names("traffic", "fault", "fault_process");
 
 transport::TransportConfig parse_transport(const ValueReader& value) {
-  const TableReader table(value, make_names("path_label", "path_selection", "congestion_control",
-                                            "tail_parity", "mtu", "timeout", "initial_sequence"));
+  const TableReader table(
+      value, make_names("path_label", "path_selection", "congestion_control", "tail_parity", "mtu",
+                        "timeout", "initial_sequence", "train_length"));
   transport::TransportConfig config;
   table.read_enum("path_label", config.path_label);
   table.read_enum("path_selection", config.path_selection);
@@ -33,6 +34,7 @@ transport::TransportConfig parse_transport(const ValueReader& value) {
   table.read_size("mtu", config.mtu, transport::kMinMtu, transport::kMaxMtu);
   table.read_duration("timeout", config.timeout, 1us, kMaxDelay);
   table.read_integer("initial_sequence", config.initial_sequence, 0, UINT32_MAX);
+  table.read_integer("train_length", config.train_length, 0, transport::kMaxTrainLength);
   return config;
 }
 

@@ -107,6 +107,9 @@ void write_transport(TomlWriter& writer, const transport::TransportConfig& confi
   writer.write_literal("mtu", config.mtu);
   writer.write_duration("timeout", config.timeout);
   writer.write_literal("initial_sequence", config.initial_sequence);
+  if (config.train_length != 0) {
+    writer.write_literal("train_length", config.train_length);
+  }
 }
 
 void write_job(TomlWriter& writer, const JobConfig& job) {

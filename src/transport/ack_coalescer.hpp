@@ -35,6 +35,7 @@ struct alignas(64) PendingAck {
   // The mean wire size of the packets, if trimmed ones may get a RetransmissionSlots slot; or 0.
   std::uint16_t slot_packet_size;
   std::uint8_t first_plane;  // Of the first member to arrive.
+  bool is_deferred;          // The stripe has HeaderFlags::kDefersAck.
 
   // At most one call for each `member_index`.
   void add_arrival_offset(const Profile& profile, std::uint32_t member_index, Picoseconds now) {

@@ -13,6 +13,7 @@ enum class CongestionControl : std::uint8_t { kAdaptive, kNscc };
 inline constexpr std::uint32_t kMinMtu = 256;
 inline constexpr std::uint32_t kMaxMtu = 65'536;
 inline constexpr std::uint64_t kMaxWriteSize = std::uint64_t{64} << 30;
+inline constexpr std::uint32_t kMaxTrainLength = 4;
 
 // The [transport] table of a scenario. All endpoints that communicate need the same `mtu`.
 struct TransportConfig {
@@ -24,6 +25,9 @@ struct TransportConfig {
   Picoseconds timeout = std::chrono::milliseconds{100};
   // First sequence number of every connection; a value near 2^32 exercises wraparound.
   std::uint32_t initial_sequence = 0;
+  // Stripes of a train, or 0 for as many as the port buffers allow. 4 takes a sixth off the main
+  // job's simulation and adds 1% to its step; use it for surveys (journal/stripe-trains.md).
+  std::uint32_t train_length = 0;
 
   bool operator==(const TransportConfig&) const = default;
 };

@@ -38,6 +38,7 @@ struct Transmission {
   float backlog;  // Wire bytes that are left to send.
   std::uint32_t unacknowledged_count = 0;
   std::uint32_t in_flight_count = 0;
+  std::uint32_t turn_stripe_count = 1;  // Of each of the connection's turns.
 };
 
 // What the stripe tells the receiver.

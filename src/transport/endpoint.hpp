@@ -223,6 +223,10 @@ class Endpoint {
 }
 
 inline bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
+  if (!sender_.get_train().is_empty()) {
+    sender_.get_train().pop_stripe(nic_.profile->config.mtu, stripe);
+    return true;
+  }
   // The search for data can release a stripe, which may show that the next one's timer is due.
   while (next_deadline_ <= now) {
     if (run_due_events(now, stripe)) {

@@ -65,6 +65,8 @@ struct HeaderFlags {
   static constexpr std::uint8_t kIsRateLimited = 0x20;  // Data: the sender has used up its grant.
   static constexpr std::uint8_t kHasIdleSlot =
       0x80;  // Data: retired routes took part of the grant.
+  // Data, with Profile::train_length above 1: the next stripe of its train follows on its route.
+  static constexpr std::uint8_t kDefersAck = 0x80;
   static constexpr std::uint8_t kHasHighPriority = 0x40;  // Data and query.
 };
 

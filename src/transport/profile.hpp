@@ -75,6 +75,7 @@ struct Profile {
   std::uint32_t port_stride = 1;         // Between the scheduled spines of adjacent leaf ports.
   std::uint32_t stripe_size = 1;         // Members of a full stripe.
   std::uint32_t turn_stripe_count = 1;   // A connection sends this many before the next is due.
+  std::uint32_t train_length = 1;        // Stripes of a full StripeTrain.
   bool has_trimming = false;
   // Control packets at line rate overflow a port's buffer while it sends one data packet.
   bool has_scarce_control_buffer = false;

@@ -330,6 +330,8 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
   const std::uint32_t packet_count = nic.profile->count_packets(data.write_size);
   const Backlog backlog = {header.sequence - data.packet_index + packet_count,
                            {static_cast<std::uint16_t>(data.weight_bits)}};
+  const bool is_deferred =
+      (header.flags & HeaderFlags::kDefersAck) != 0 && nic.profile->train_length > 1;
   const Connection* connection =
       open_connection(nic, header, data.unacknowledged_count, backlog, now, slot_hint);
   if (connection == nullptr) {
@@ -342,6 +344,7 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
   PendingAck& ack = acks_.open(header);
   initialize_ack(ack, header, data.stripe_id, now);
   ack.connection_slot = slot_hint;
+  ack.is_deferred = is_deferred;
   ack.awaited = make_member_mask(member_count) ^
                 tracker_.find_members(connection->placed, header.sequence, member_count);
   if (ack.awaited == make_member_mask(member_count)) {
@@ -575,6 +578,14 @@ void Receiver::send_announcement(NicContext& nic, const PathHealth& health, NicI
   send_ack(nic, health, ack, 0, now);
 }
 
+// Whether the cumulative sequence in the ACK of the train's next stripe can replace `ack`.
+bool Receiver::is_covered_by_train(const PendingAck& ack, std::uint32_t member_count) {
+  return ack.is_deferred && ack.arrived == make_member_mask(member_count) &&
+         (ack.flags & HeaderFlags::kHasNewBytes) != 0 &&
+         compute_distance(ack.sequence + member_count,
+                          connections_.get_value(ack.connection_slot).placed.cumulative) >= 0;
+}
+
 SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const PathHealth& health,
                                                          PendingAck& ack, Picoseconds now) {
   record_congestion(nic, health, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
@@ -590,10 +601,14 @@ SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const 
          .trimmed = get_member_planes(ack.stripe_planes, ack.trimmed),
          .has_several_senders = senders_.get_sender_count() > 1});
   }
-  if (nic.profile->balances_planes() && ack.status == static_cast<std::uint8_t>(WriteStatus::kOk)) {
-    ack.avoid_late_planes(*nic.profile, now);
+  const std::uint32_t member_count = count_bits(ack.stripe_planes);
+  if (!is_covered_by_train(ack, member_count)) {
+    if (nic.profile->balances_planes() &&
+        ack.status == static_cast<std::uint8_t>(WriteStatus::kOk)) {
+      ack.avoid_late_planes(*nic.profile, now);
+    }
+    send_ack(nic, health, ack, member_count, now);
   }
-  send_ack(nic, health, ack, count_bits(ack.stripe_planes), now);
   acks_.close(ack);
 }
 

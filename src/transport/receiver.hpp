@@ -202,6 +202,7 @@ class Receiver {
   [[gnu::noinline]] void queue_grant(NicContext& nic, const PathHealth& health, Picoseconds now);
   void send_announcement(NicContext& nic, const PathHealth& health, NicId source, ReturnRoute route,
                          Picoseconds now);
+  [[nodiscard]] bool is_covered_by_train(const PendingAck& ack, std::uint32_t member_count);
   void close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack, Picoseconds now);
 
   FlatMap<Connection> connections_;

@@ -17,6 +17,11 @@ struct PacketsInFlight {
   [[nodiscard]] bool has_lost_packets() const { return !lost_stripes.is_empty(); }
 };
 
+struct TurnSize {
+  std::uint32_t stripe_slot_count = 0;  // Of a stripe, or of a host's burst. 0 outside a turn.
+  std::uint32_t train_length = 1;
+};
+
 // The sender's state of one connection.
 struct alignas(16) SendConnection {
   WriteQueue writes;
@@ -61,15 +66,16 @@ struct alignas(16) SendConnection {
     return compute_distance(sequence, writes.get_next_sequence()) > 2 * flight.packet_count;
   }
 
-  // Returns true if `slot_count` more packet slots finish a turn of `turn_size`: one slot of each
-  // plane that reaches the peer. Counting whole turns keeps the order of the peers, and the Latin
+  // Returns true if `slot_count` more packet slots finish a turn of `turn_size`, to the nearest
+  // stripe. Counting whole turns keeps the order of the peers, and the Latin
   // square, intact when stripes are partial.
-  bool use_slots(std::uint32_t slot_count, std::uint32_t turn_size) {
-    const int size = static_cast<int>(turn_size);
+  bool use_slots(std::uint32_t slot_count, TurnSize turn_size) {
+    const int size = static_cast<int>(turn_size.stripe_slot_count);
     const int used_count = turn_slot_count + static_cast<int>(slot_count);
-    const bool is_finished = 2 * used_count > size;
+    const int excess_count = used_count - static_cast<int>(turn_size.train_length) * size;
+    const bool is_finished = 2 * excess_count > -size;
     turn_slot_count =
-        static_cast<std::int8_t>(is_finished ? std::min(used_count - size, size / 2) : used_count);
+        static_cast<std::int8_t>(is_finished ? std::min(excess_count, size / 2) : used_count);
     return is_finished;
   }
 

@@ -48,6 +48,7 @@ std::uint32_t Sender::post_write(NicContext& nic, const PathHealth& health,
   const bool is_nic_idle = count_sending_connections() == 0;
   if (is_nic_idle) {
     nic.ports.reset_control_time();
+    train_.reset_length();
   }
   const bool is_ordered = order_write(nic, health, request, index, now);
   const std::uint32_t write_index =
@@ -55,6 +56,9 @@ std::uint32_t Sender::post_write(NicContext& nic, const PathHealth& health,
   writes_[write_index].is_ordered = is_ordered;
   writes_[write_index].spines =
       paths_.visit([&](auto& policy) { return policy.plan_write(profile, request, is_nic_idle); });
+  if (writes_[write_index].spines.stride != 0) {
+    train_.record_post(profile, request);
+  }
   update_backlog(index, [&] {
     scheduler_.add_write(
         profile, nic.id, index, request, connection.writes.get_priority(),

@@ -12,6 +12,7 @@
 #include "transport/scheduling/round_queue.hpp"
 #include "transport/scheduling/scheduler.hpp"
 #include "transport/send_connection.hpp"
+#include "transport/stripe_train.hpp"
 
 namespace spray::transport {
 
@@ -48,6 +49,8 @@ class Sender {
 
   [[nodiscard]] bool poll_data(NicContext& nic, const PathHealth& health, Picoseconds now,
                                Stripe& stripe);
+  // Its stripes precede any other.
+  [[nodiscard]] StripeTrain& get_train() { return train_; }
   [[nodiscard]] const MemberLabels& get_member_labels() const {
     return paths_.get<EntropyPolicy>().get_member_labels();
   }
@@ -95,7 +98,7 @@ class Sender {
             detour_connection_index_, congestion_, connections_, writes_, scheduler_,
             retransmission_queue_, local_queue_, recovery_, detector_, paths_, uplink_balancer_,
             uplink_pacer_, connection_indices_, overlaps_, rounds_, parity_blocks_,
-            first_incarnation_, unused_incarnation_);
+            first_incarnation_, unused_incarnation_, train_);
   }
 
  private:
@@ -124,6 +127,15 @@ class Sender {
     std::uint32_t end_sequence;
     std::uint16_t row_count;
     std::uint16_t next_row;
+  };
+
+  // What a connection is about to send.
+  struct SendPlan {
+    std::uint32_t connection_index;
+    SentStripe* lost_stripe;  // Null for new data.
+    Route route;
+    std::uint32_t max_count;  // Of the packets of a stripe.
+    TurnSize turn_size;
   };
 
   // sender.cpp
@@ -212,8 +224,10 @@ class Sender {
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                  SendOpportunity& opportunity, Stripe& stripe);
+  Turn send_stripes(NicContext& nic, const SendPlan& plan, const SendOpportunity& opportunity,
+                    Stripe& stripe);
   [[gnu::noinline]] Turn skip_slots(const NicContext& nic, SendConnection& connection,
-                                    const Route& route, std::uint32_t turn_size,
+                                    const Route& route, TurnSize turn_size,
                                     SendOpportunity& opportunity);
   static void idle_unreaching_ports(NicContext& nic, PlaneMask peer_planes,
                                     const SendOpportunity& opportunity);
@@ -230,12 +244,18 @@ class Sender {
   [[nodiscard]] bool is_last_stripe(const Profile& profile, std::uint32_t connection_index) const;
   [[nodiscard]] Picoseconds estimate_slack(const Profile& profile, std::uint32_t connection_index,
                                            const SentStripe* lost_stripe) const;
-  void take_new_packets(NicContext& nic, SentStripe& sent);
+  [[nodiscard]] std::uint32_t count_train_stripes(const Profile& profile,
+                                                  const SendConnection& connection,
+                                                  const Route& route,
+                                                  const SendOpportunity& opportunity) const;
+  void add_train_stripes(NicContext& nic, std::uint32_t first_id, std::uint32_t stripe_count,
+                         const SendOpportunity& opportunity);
+  void take_new_packets(NicContext& nic, SentStripe& sent, std::uint32_t packet_count);
   void record_transmission(const NicContext& nic, std::uint32_t connection_index,
-                           PacketHeader& header, const Route& route, bool is_new,
+                           PacketHeader& header, const Route& route, std::uint32_t new_stripe_count,
                            const SendOpportunity& opportunity);
 
-  void emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
+  std::uint32_t emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
   void format_stripe(NicContext& nic, const SentStripe& sent, std::uint32_t stripe_id,
                      Stripe& stripe);
 
@@ -304,6 +324,8 @@ class Sender {
 
   PlaneMask detour_planes_ = 0;  // Whose routes were retired for the previous stripe.
   std::uint32_t detour_connection_index_ = 0;
+
+  StripeTrain train_;
 
   CongestionController congestion_;
 

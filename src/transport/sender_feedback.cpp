@@ -69,6 +69,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
     connection.paths.has_verified_route = false;
   }
   if (is_stripe_known) {
+    recovery_.resolve_train(connection, *stripe);
     handle_stripe_ack(nic, health, stripe_id, header, now - stall_time, now);
   } else {
     if (ack.stripe_sequence == header.sequence - nic.profile->sequence_range) {

@@ -293,16 +293,28 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                                                      connection.writes.has_unsent_packets()));
   const Route route = select_stripe_route(nic, health, connection_index, lost_stripe, uses_turn,
                                           ready, opportunity);
-  const std::uint32_t turn_size =
-      profile.turn_stripe_count * std::min(profile.stripe_size, count_bits(peer_planes));
+  const TurnSize turn_size = {
+      uses_turn ? profile.turn_stripe_count * std::min(profile.stripe_size, count_bits(peer_planes))
+                : 0,
+      train_.get_length(opportunity.now)};
   if (route.planes == 0) {
-    return skip_slots(nic, connection, route, uses_turn ? turn_size : 0, opportunity);
+    return skip_slots(nic, connection, route, turn_size, opportunity);
   }
   // A retransmission avoids ports that new data can use.
   if (!is_paced && !follows_fault(lost_stripe) &&
       !lend_unreaching_ports(profile, connection, peer_planes != opportunity.usable_planes)) {
     idle_unreaching_ports(nic, peer_planes, opportunity);
   }
+  return send_stripes(nic, {connection_index, lost_stripe, route, max_count, turn_size},
+                      opportunity, stripe);
+}
+
+// Fills `stripe`, and queues the rest of its train.
+Sender::Turn Sender::send_stripes(NicContext& nic, const SendPlan& plan,
+                                  const SendOpportunity& opportunity, Stripe& stripe) {
+  const Profile& profile = *nic.profile;
+  const auto& [connection_index, lost_stripe, route, max_count, turn_size] = plan;
+  SendConnection& connection = connections_[connection_index];
   SentStripe sent;
   sent.send_time = opportunity.now;
   sent.connection_index = connection_index;
@@ -310,9 +322,15 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   sent.planes = take_planes(connection, route.planes, max_count);
   sent.label = static_cast<std::uint16_t>(route.label);
   const std::uint32_t packet_count = count_bits(sent.planes);
+  const std::uint32_t stripe_count =
+      turn_size.train_length > 1 && lost_stripe == nullptr && sent.planes == route.planes
+          ? count_train_stripes(profile, connection, route, opportunity)
+          : 1;
   const std::uint32_t slot_count =
-      packet_count + count_bits(route.idle_planes | route.skipped_planes);
-  if (route.skipped_planes != 0 && !is_paced && packet_count < max_count) [[unlikely]] {
+      stripe_count * (packet_count + count_bits(route.idle_planes | route.skipped_planes));
+  if (route.skipped_planes != 0 && !connection.is_uplink_paced && packet_count < max_count)
+      [[unlikely]] {
+    train_.suspend_trains(profile, opportunity.now);
     detour_planes_ = route.skipped_planes;
     detour_connection_index_ = connection_index;
   }
@@ -320,6 +338,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                                                             : lost_stripe->write_index];
   const float packet_size = compute_mean_wire_size(write.size, write.packet_count);
   sent.packet_size = CompactNumber::encode(packet_size);
+  const bool uses_turn = turn_size.stripe_slot_count != 0;
   if (uses_turn) {
     scheduler_.record_slots(connection_index, packet_size, slot_count,
                             std::max<int>(connection.turn_slot_count, 0));
@@ -329,19 +348,68 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
     writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);
   }
   if (lost_stripe == nullptr) {
-    take_new_packets(nic, sent);
+    take_new_packets(nic, sent, stripe_count * packet_count);
   } else {
     recovery_.take_lost_packets(nic, connection, *lost_stripe, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
-  emit_stripe(nic, sent, stripe);
-  record_transmission(nic, connection_index, stripe.header, route, lost_stripe == nullptr,
-                      opportunity);
+  add_train_stripes(nic, emit_stripe(nic, sent, stripe), stripe_count, opportunity);
+  record_transmission(nic, connection_index, stripe.header, route,
+                      lost_stripe == nullptr ? stripe_count : 0, opportunity);
+  if (stripe_count > 1) {
+    train_.start_train(stripe);
+  }
   if (lost_stripe != nullptr && (!uses_turn || is_turn_finished) &&
       recovery_.find_lost_stripe(connection) != nullptr) {
     schedule_connection(connection_index);
   }
   return is_turn_finished ? Turn::kFinished : Turn::kSent;
+}
+
+// The length of the train of new data that begins with a stripe on `route`. A train takes all ports
+// for its whole time, since they would otherwise stay out of step.
+std::uint32_t Sender::count_train_stripes(const Profile& profile, const SendConnection& connection,
+                                          const Route& route,
+                                          const SendOpportunity& opportunity) const {
+  const PlaneMask peer_planes = route.planes | route.idle_planes;
+  if (opportunity.ready.planes != opportunity.usable_planes || opportunity.is_detour ||
+      route.skipped_planes != 0 || connection.paths.has_verified_route ||
+      (peer_planes != opportunity.usable_planes &&
+       (2 * count_bits(peer_planes) < count_bits(opportunity.usable_planes) ||
+        has_flexible_turns(profile, connection)))) {
+    return 1;
+  }
+  const QueuedWrite& write = writes_[connection.writes.get_current_index()];
+  if (write.parity_row_count != 0 || is_in_tail(profile)) {
+    return 1;
+  }
+  const bool has_short_packet =
+      write.size != std::uint64_t{write.packet_count} * profile.config.mtu;
+  const std::uint32_t packet_count = std::min(
+      connection.writes.count_current_packets(writes_) - (has_short_packet ? 1 : 0),
+      profile.sequence_range - kMaxStripeSize - connection.writes.count_unacknowledged_packets());
+  const std::uint32_t train_length = train_.get_length(opportunity.now);
+  std::uint32_t count = train_length;
+  while (count > 1 &&
+         (count * count_bits(route.planes) > packet_count ||
+          2 * connection.turn_slot_count >
+              static_cast<int>((2 * (train_length - count) + 1) * count_bits(peer_planes)))) {
+    --count;
+  }
+  return count;
+}
+
+// Records the stripes that follow stripe `first_id` in a train of `stripe_count`.
+void Sender::add_train_stripes(NicContext& nic, std::uint32_t first_id, std::uint32_t stripe_count,
+                               const SendOpportunity& opportunity) {
+  for (std::uint32_t id = first_id; --stripe_count != 0;) {
+    SentStripe sent = recovery_.get_stripes()[id];
+    sent.sequence += count_bits(sent.planes);
+    sent.links.child = id;
+    id = recovery_.add_stripe(connections_[sent.connection_index], sent);
+    train_.add_stripe(id, recovery_.get_stripes()[id].generation);
+    nic.ports.occupy_ports(opportunity.usable_planes, opportunity.now, nic.profile->packet_time);
+  }
 }
 
 // Like select_route, for any connection and for a detour.
@@ -364,15 +432,16 @@ Route Sender::select_stripe_route(NicContext& nic, const PathHealth& health,
   return route;
 }
 
-// Accounts for a `route` with no packet. `turn_size` is 0 if it is no part of a turn.
+// Accounts for a `route` with no packet.
 Sender::Turn Sender::skip_slots(const NicContext& nic, SendConnection& connection,
-                                const Route& route, std::uint32_t turn_size,
+                                const Route& route, TurnSize turn_size,
                                 SendOpportunity& opportunity) {
   opportunity.ready.planes &= ~route.idle_planes;
   if (connection.is_uplink_paced) {
     charge_uplinks(nic, connection, route, 0, 0, opportunity);
   }
-  return turn_size != 0 && connection.use_slots(count_bits(route.idle_planes), turn_size)
+  return turn_size.stripe_slot_count != 0 &&
+                 connection.use_slots(count_bits(route.idle_planes), turn_size)
              ? Turn::kIdled
              : Turn::kNoPort;
 }
@@ -520,8 +589,8 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
   return route;
 }
 
-// Gives `sent` the connection's next packets, one for each of its planes.
-void Sender::take_new_packets(NicContext& nic, SentStripe& sent) {
+// Gives `sent` the connection's next `packet_count` packets, for itself and its train.
+void Sender::take_new_packets(NicContext& nic, SentStripe& sent, std::uint32_t packet_count) {
   SendConnection& connection = connections_[sent.connection_index];
   sent.write_index = connection.writes.get_current_index();
   sent.sequence = connection.writes.get_next_sequence();
@@ -537,25 +606,28 @@ void Sender::take_new_packets(NicContext& nic, SentStripe& sent) {
     open_parity_block(nic, sent.connection_index);
   }
   sent.parity_row_count = writes_[sent.write_index].parity_row_count;
-  connection.writes.record_transmission(writes_, count_bits(sent.planes));
+  connection.writes.record_transmission(writes_, packet_count);
   if (writes_[sent.write_index].is_ordered &&
       connection.writes.get_current_index() != sent.write_index) [[unlikely]] {
     rounds_.finish_round(sent.send_time);
     wake_connection(rounds_.get_first());
   }
-  nic.counters.data_packets += count_bits(sent.planes);
+  nic.counters.data_packets += packet_count;
 }
 
-// Accounts for the stripe `header`, and adds to it what the receiver needs for its grants.
+// Accounts for the stripe `header`, and adds to it what the receiver needs for its grants. It
+// begins `new_stripe_count` equal stripes of new data, or is a retransmission if that is 0.
 void Sender::record_transmission(const NicContext& nic, std::uint32_t connection_index,
-                                 PacketHeader& header, const Route& route, bool is_new,
+                                 PacketHeader& header, const Route& route,
+                                 std::uint32_t new_stripe_count,
                                  const SendOpportunity& opportunity) {
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
-  float wire_size = compute_wire_size(header, profile.config.mtu);
+  float wire_size = compute_wire_size(header, profile.config.mtu) *
+                    static_cast<float>(std::max(new_stripe_count, 1U));
   if (!connection.writes.has_unsent_packets()) {
     clear_backlog(connection_index);
-  } else if (is_new) {
+  } else if (new_stripe_count != 0) {
     update_backlog(connection_index,
                    [&] { scheduler_.reduce_backlog(connection_index, wire_size); });
   }
@@ -567,7 +639,8 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
       .wire_size = wire_size,
       .backlog = scheduler_.get_backlog(connection_index),
       .unacknowledged_count = connection.writes.count_unacknowledged_packets(),
-      .in_flight_count = connection.flight.packet_count};
+      .in_flight_count = connection.flight.packet_count,
+      .turn_stripe_count = train_.get_length(opportunity.now)};
   const GrantUsage usage = congestion_.visit([&](auto& controller) {
     return controller.record_transmission(profile, connection_index, transmission, opportunity.now);
   });
@@ -622,12 +695,14 @@ Picoseconds Sender::estimate_slack(const Profile& profile, std::uint32_t connect
       std::min(packet_count / packet_rate, convert_to_float(profile.config.timeout)));
 }
 
-void Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe) {
+// Returns the id of its record.
+std::uint32_t Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe) {
   SendConnection& connection = connections_[sent.connection_index];
   const std::uint32_t stripe_id = recovery_.add_stripe(connection, sent);
   paths_.visit(
       [&](auto& policy) { return policy.record_stripe(nic, connection, stripe_id, sent); });
   format_stripe(nic, recovery_.get_stripes()[stripe_id], stripe_id, stripe);
+  return stripe_id;
 }
 
 // Fills `stripe`, and occupies its ports.

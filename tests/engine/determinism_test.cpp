@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
@@ -119,6 +120,22 @@ TEST(DeterminismTest, MatchesOracleWithThousandsOfHeadersInALeaf) {
   expect_oracle_results(parse_scenario(R"(
     fabric = { hosts = 64, nics_per_leaf = 256 }
     traffic = [{ pattern = "all-to-all", size = "8KiB", jitter = "2us" }])"));
+}
+
+TEST(DeterminismTest, MatchesOracleWithStripeTrains) {
+  const auto make_scenario = [](int train_length) {
+    return parse_scenario(fmt::format(R"(
+      fabric = {{ hosts = 12, nics_per_host = 1, nics_per_leaf = 4 }}
+      transport = {{ train_length = {} }}
+      traffic = [{{ pattern = "all-to-all", size = "1100KiB", jitter = "5us" }}]
+      fault = [{{ target = "fabric-link", kind = "drop", probability = 0.02, count = 8 }},
+               {{ target = "leaf", kind = "down", at = "50us", silent = true }}])",
+                                      train_length));
+  };
+  expect_oracle_results(make_scenario(2));
+  expect_oracle_results(make_scenario(4));
+  EXPECT_LT(run_staged(make_scenario(2), 1).packets.sent,
+            run_staged(make_scenario(1), 1).packets.sent);
 }
 
 TEST(DeterminismTest, MatchesOracleWhereOrderKeysWrapAround) {

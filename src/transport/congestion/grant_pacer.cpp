@@ -52,9 +52,10 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
   const float round_trip = convert_to_float(profile.round_trip);
   const float byte_time = get_divisor() / profile.byte_rate;
   const float packet_time = byte_time * static_cast<float>(profile.config.mtu + kHeaderSize);
-  const float max_credit =
-      std::max(round_trip * kMinCredit, static_cast<float>(profile.stripe_size) * packet_time -
-                                            kMaxStripeInterval * round_trip);
+  const float max_credit = std::max(
+      round_trip * kMinCredit,
+      static_cast<float>(transmission.turn_stripe_count * profile.stripe_size) * packet_time -
+          kMaxStripeInterval * round_trip);
   const float wait = convert_to_float(now - next_send_time_);
   const float credit = std::min(convert_wait_to_credit(wait, round_trip), max_credit);
   float debt = transmission.wire_size * byte_time - credit;
@@ -69,10 +70,11 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
   next_send_time_ = now + convert_to_wait(profile, -convert_credit_to_wait(-debt, round_trip));
 
   // More packets in flight than a loaded round trip holds are partly lost.
-  const bool is_finishing =
-      remaining_time <= std::max(round_trip, packet_time) &&
-      (static_cast<float>(transmission.in_flight_count) - kMaxStripeSize) * packet_time <
-          3 * round_trip;
+  const bool is_finishing = remaining_time <= std::max(round_trip, packet_time) &&
+                            (static_cast<float>(transmission.in_flight_count) -
+                             static_cast<float>(transmission.turn_stripe_count * kMaxStripeSize)) *
+                                    packet_time <
+                                3 * round_trip;
   return {.is_limited = 2 * credit < max_credit, .is_finishing = is_finishing};
 }
 

@@ -105,6 +105,22 @@ void LossRecovery::track_cumulative_sequence(SendConnection& connection,
   add_stripe(connection, stripe);
 }
 
+void LossRecovery::resolve_train(SendConnection& connection, const SentStripe& stripe) {
+  std::uint32_t sequence = stripe.sequence;
+  for (std::uint32_t id = stripe.get_previous_id(); id != kNoIndex;
+       id = stripes_[id].get_previous_id()) {
+    SentStripe& previous = stripes_[id];
+    sequence -= count_bits(stripe.planes);
+    if (previous.outstanding == 0 || previous.sequence != sequence ||
+        previous.connection_index != stripe.connection_index ||
+        previous.incarnation != stripe.incarnation) {
+      return;
+    }
+    resolve_members(connection, previous, connection.writes.find_acknowledged_members(sequence));
+    release_if_resolved(id);
+  }
+}
+
 LossRecovery::AckResult LossRecovery::measure_ack(const Context& context, std::uint32_t stripe_id,
                                                   const AckFields& ack, bool has_nic_backlog) {
   const auto& [nic, health, connection, connection_index, now] = context;

@@ -106,6 +106,8 @@ class LossRecovery {
   void track_cumulative_sequence(SendConnection& connection, std::uint32_t connection_index,
                                  Picoseconds now);
 
+  // Resolves what the cumulative sequence covers of the stripes before `stripe` in its train.
+  void resolve_train(SendConnection& connection, const SentStripe& stripe);
   // An ACK of a known stripe takes these two calls. Between them the stripe is still unchanged.
   [[nodiscard]] AckResult measure_ack(const Context& context, std::uint32_t stripe_id,
                                       const AckFields& ack, bool has_nic_backlog);

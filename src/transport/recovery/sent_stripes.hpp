@@ -18,7 +18,8 @@ struct alignas(64) SentStripe {
   std::uint32_t write_index = 0;
   std::uint32_t sequence = 0;
   PlaneMask planes = 0;
-  HeapLinks links{};    // In PacketsInFlight::lost_stripes.
+  // In PacketsInFlight::lost_stripes. Before that, `child` is the previous stripe of its train.
+  HeapLinks links{};
   float first_rtt = 0;  // Of the members that arrived first; 0 until then.
   std::uint16_t label = 0;
   std::uint16_t generation = 0;
@@ -46,6 +47,10 @@ struct alignas(64) SentStripe {
   [[nodiscard]] PlaneMask get_planes(MemberMask members) const {
     return has_shared_plane ? PlaneMask{members != 0} << shared_plane
                             : get_member_planes(planes, members);
+  }
+  // kNoIndex if it has none. That record may have been released since.
+  [[nodiscard]] std::uint32_t get_previous_id() const {
+    return has_lost_member ? kNoIndex : links.child;
   }
   [[nodiscard]] MemberMask get_unresolved_members() const { return outstanding | lost | suspected; }
 };
