@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "base/flat_array.hpp"
 #include "transport/bits.hpp"
@@ -16,17 +17,16 @@ struct alignas(64) PendingAck {
   std::uint16_t stripe_id;
   std::uint16_t label;
   Picoseconds open_time;
-  // Of `arrived`, from `open_time`: ArrivalOffsets with Profile::reports_arrival_offsets, otherwise
+  // Of `arrived`, from `open_time`: ArrivalOffsets with `has_member_offsets`, otherwise
   // their sum in picoseconds.
   std::uint64_t arrival_offsets;
-  std::uint64_t address;  // Of member 0's payload, unless `plain_members` is empty.
   PlaneMask stripe_planes;
   PlaneMask return_planes;        // Planes that delivered a member.
   std::uint32_t connection_slot;  // A hint for FlatMap::find.
   std::uint8_t flags;
-  MemberMask awaited;        // 0 once the ACK is sent.
-  MemberMask plain_members;  // In a region that was checked, and before the write's last packet.
+  MemberMask awaited;
   MemberMask arrived;
+  MemberMask plain_members;  // Of `awaited`: those that Receiver::try_place_member may take.
   MemberMask marked;
   MemberMask trimmed;
   MemberMask corrupt;
@@ -36,11 +36,13 @@ struct alignas(64) PendingAck {
   std::uint16_t slot_packet_size;
   std::uint8_t first_plane;  // Of the first member to arrive.
   bool is_deferred;          // The stripe has HeaderFlags::kDefersAck.
+  bool has_member_offsets;   // Profile::reports_arrival_offsets.
+  bool is_open;              // Until the ACK is sent.
 
   // At most one call for each `member_index`.
   void add_arrival_offset(const Profile& profile, std::uint32_t member_index, Picoseconds now) {
     auto offset = static_cast<std::uint64_t>((now - open_time).count());
-    if (profile.reports_arrival_offsets()) [[unlikely]] {
+    if (has_member_offsets) [[unlikely]] {
       offset = std::min<std::uint64_t>(offset >> profile.arrival_offset_shift, 0xff)
                << (8 * member_index);
     }
@@ -66,7 +68,7 @@ struct alignas(64) PendingAck {
   // Requires `arrived` != 0.
   [[nodiscard]] Picoseconds compute_mean_arrival_offset(const Profile& profile) const {
     const std::uint64_t sum =
-        profile.reports_arrival_offsets()
+        has_member_offsets
             ? std::uint64_t{sum_offsets(std::bit_cast<ArrivalOffsets>(arrival_offsets))}
                   << profile.arrival_offset_shift
             : arrival_offsets;
@@ -80,23 +82,26 @@ class AckCoalescer {
   // Bounds the search, and the memory, under a burst of trimmed headers.
   static constexpr std::uint32_t kMaxPendingCount = 64;
 
-  // Returns null if the stripe has no pending ACK, or rarely if a later stripe took its hint.
-  [[nodiscard, gnu::always_inline]] PendingAck* find_by_hint(const PacketHeader& header) {
-    const std::uint32_t position = get_hinted_position(header);
-    return position < pending_.get_size() && is_match(pending_[position], header)
-               ? &pending_[position]
-               : nullptr;
+  // Pending ACKs are numbered in the order of their opening. Returns null if `number` has left the
+  // queue.
+  [[nodiscard, gnu::always_inline]] PendingAck* find(std::uint32_t number) {
+    const std::uint32_t position = number - closed_count_;
+    return position < pending_.get_size() ? &pending_[position] : nullptr;
   }
 
-  [[nodiscard]] PendingAck* find(const PacketHeader& header) {
+  // Returns null if the stripe has no pending ACK. Sets `number` to that of the result, or to the
+  // next.
+  [[nodiscard]] PendingAck* find(const PacketHeader& header, std::uint32_t& number) {
     // The hint names the latest ACK with its hash, so no match is behind it.
     const std::uint32_t hinted_position = get_hinted_position(header);
     for (std::uint32_t position = hinted_position < pending_.get_size() ? hinted_position + 1 : 0;
          position-- != 0;) {
       if (is_match(pending_[position], header)) {
+        number = closed_count_ + position;
         return &pending_[position];
       }
     }
+    number = closed_count_ + pending_.get_size();
     return nullptr;
   }
 
@@ -108,15 +113,19 @@ class AckCoalescer {
   }
 
   void close(PendingAck& ack) {
-    ack.awaited = 0;
-    for (; !pending_.is_empty() && pending_[0].awaited == 0; ++closed_count_) {
+    ack.is_open = false;
+    ack.plain_members = 0;
+    for (; !pending_.is_empty() && !pending_[0].is_open; ++closed_count_) {
       pending_.pop_front();
     }
   }
 
-  void clear_plain_members() {
+  // Of the stripes from `source`, or of all.
+  void clear_plain_members(std::optional<NicId> source = std::nullopt) {
     for (std::uint32_t position = 0; position < pending_.get_size(); ++position) {
-      pending_[position].plain_members = 0;
+      if (PendingAck& ack = pending_[position]; ack.source == source.value_or(ack.source)) {
+        ack.plain_members = 0;
+      }
     }
   }
 
@@ -134,7 +143,7 @@ class AckCoalescer {
 
  private:
   static std::uint32_t get_hint_index(NicId source, std::uint32_t stripe_id) {
-    return (source * 0x9e3779b1 + stripe_id * 0x85ebca6b) >> 25;
+    return (source * 0x9e3779b1 + stripe_id * 0x85ebca6b) >> 26;
   }
 
   [[nodiscard]] std::uint32_t get_hinted_position(const PacketHeader& header) const {
@@ -145,13 +154,12 @@ class AckCoalescer {
   static bool is_match(const PendingAck& ack, const PacketHeader& header) {
     return ack.source == header.source && ack.sequence == header.sequence &&
            ack.stripe_id == header.data.stripe_id && ack.incarnation == header.incarnation &&
-           ack.stripe_planes == header.plane_mask && ack.awaited != 0;
+           ack.stripe_planes == header.plane_mask && ack.is_open;
   }
 
   RingQueue<PendingAck> pending_;
-  // Modulo 256: the ACKs that have left the queue, and that count plus a recent ACK's position.
-  std::uint8_t closed_count_ = 0;
-  std::array<std::uint8_t, 128> hints_{};
+  std::uint32_t closed_count_ = 0;        // The ACKs that have left the queue.
+  std::array<std::uint8_t, 64> hints_{};  // The number of a recent ACK, modulo 256.
 };
 
 }  // namespace spray::transport

@@ -25,8 +25,8 @@ struct TransportConfig {
   Picoseconds timeout = std::chrono::milliseconds{100};
   // First sequence number of every connection; a value near 2^32 exercises wraparound.
   std::uint32_t initial_sequence = 0;
-  // Stripes of a train, or 0 for as many as the port buffers allow. 4 takes a sixth off the main
-  // job's simulation and adds 1% to its step; use it for surveys (journal/stripe-trains.md).
+  // Stripes of a train, or 0 for as many as the port buffers allow. 4 takes 6% off the main
+  // job's simulation and adds 1.8% to its step; it suits only surveys (journal/stripe-trains.md).
   std::uint32_t train_length = 0;
 
   bool operator==(const TransportConfig&) const = default;

@@ -55,10 +55,15 @@ class Endpoint {
     update_deadline();
   }
 
-  // A shortcut for most data packets, whose `member` has no mark but ECN. Unless it refuses, it has
-  // the effect of handle_packet, whose placement would be one MTU at `address`; no write completes.
-  [[nodiscard]] PlainResult try_place_member(const PacketHeader& header, Member member,
-                                             Picoseconds now, std::uint64_t& address);
+  // A shortcut for most data packets, whose `member` has no mark but ECN. open_plain_stripe makes
+  // the checks that the members share, when one arrives. It fills `stripe`, which is valid until
+  // reset(), and can change the deadline. Pass that member at once to try_place_member, and later
+  // ones as they arrive. That has the effect of handle_packet, whose placement would be the
+  // member's MTU after `stripe.address`; no write completes. If either refuses, call handle_packet.
+  [[nodiscard]] bool open_plain_stripe(const PacketHeader& header, std::uint32_t plane,
+                                       Picoseconds now, PlainStripe& stripe);
+  [[nodiscard]] PlainResult try_place_member(std::uint32_t ack_number, Member member,
+                                             Picoseconds now);
 
   // Takes the link-state signal of the NIC's own port in `plane`.
   void handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now);
@@ -159,8 +164,8 @@ class Endpoint {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_deadline_, receiver_, health_, sender_, nic_, leaf_arbiter_, last_congestion_time_,
-            control_limiter_, held_probes_);
+    archive(next_deadline_, other_deadline_, receiver_, health_, sender_, nic_, leaf_arbiter_,
+            last_congestion_time_, control_limiter_, held_probes_);
   }
 
  private:
@@ -173,8 +178,11 @@ class Endpoint {
   void report_congestion(PacketHeader& header, Picoseconds now);
   [[gnu::noinline]] void report_leaf_demands(Picoseconds now);
   void update_deadline();
+  // The same if only the receiver has run.
+  void update_receiver_deadline();
 
   Picoseconds next_deadline_ = kNever;
+  Picoseconds other_deadline_ = kNever;  // Of all but the receiver and the control packets.
   Receiver receiver_;
   PathHealth health_;
   Sender sender_;
@@ -208,16 +216,23 @@ class Endpoint {
   return Placement{placement.address, placement.size};
 }
 
-[[gnu::always_inline]] inline PlainResult Endpoint::try_place_member(const PacketHeader& header,
-                                                                     Member member, Picoseconds now,
-                                                                     std::uint64_t& address) {
+[[gnu::always_inline]] inline bool Endpoint::open_plain_stripe(const PacketHeader& header,
+                                                               std::uint32_t plane, Picoseconds now,
+                                                               PlainStripe& stripe) {
+  const bool is_plain = receiver_.open_plain_stripe(nic_, health_, header, plane, now, stripe);
+  update_receiver_deadline();
+  return is_plain;
+}
+
+[[gnu::always_inline]] inline PlainResult Endpoint::try_place_member(std::uint32_t ack_number,
+                                                                     Member member,
+                                                                     Picoseconds now) {
   if (health_.has_due_timer(now) || health_.is_port_retired(member.plane)) [[unlikely]] {
     return PlainResult::kRefused;
   }
-  const PlainResult result =
-      receiver_.try_place_member(nic_, health_, header, member, now, address);
-  if (result == PlainResult::kAcknowledged) {
-    update_deadline();
+  const PlainResult result = receiver_.try_place_member(nic_, health_, ack_number, member, now);
+  if (result == PlainResult::kCompleted) {
+    update_receiver_deadline();
   }
   return result;
 }
@@ -237,12 +252,16 @@ inline bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
 }
 
 [[gnu::always_inline]] inline void Endpoint::update_deadline() {
-  next_deadline_ =
-      !nic_.control_packets.is_empty()
-          ? Picoseconds{0}
-          : std::min({receiver_.get_next_deadline(*nic_.profile), sender_.get_next_timer_time(),
-                      sender_.get_next_send_time(), leaf_arbiter_.get_reply_time(),
-                      held_probes_.get_next_deadline(), health_.get_test_deadline()});
+  other_deadline_ = std::min({sender_.get_next_timer_time(), sender_.get_next_send_time(),
+                              leaf_arbiter_.get_reply_time(), held_probes_.get_next_deadline(),
+                              health_.get_test_deadline()});
+  update_receiver_deadline();
+}
+
+[[gnu::always_inline]] inline void Endpoint::update_receiver_deadline() {
+  next_deadline_ = !nic_.control_packets.is_empty()
+                       ? Picoseconds{0}
+                       : std::min(receiver_.get_next_deadline(*nic_.profile), other_deadline_);
 }
 
 }  // namespace spray::transport

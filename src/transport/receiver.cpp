@@ -33,6 +33,11 @@ Priority get_priority(const PacketHeader& header) {
   return (header.flags & HeaderFlags::kHasHighPriority) != 0 ? Priority::kHigh : Priority::kNormal;
 }
 
+// Requires a data packet or a query.
+bool is_ack_deferred(const Profile& profile, const PacketHeader& header) {
+  return (header.flags & HeaderFlags::kDefersAck) != 0 && profile.train_length > 1;
+}
+
 std::uint8_t encode_share(float share) { return static_cast<std::uint8_t>(share * 255); }
 
 }  // namespace
@@ -267,8 +272,8 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   const std::uint32_t acknowledged_sequence = header.sequence - unacknowledged_count;
   Connection* connection = connections_.find(header.source, slot_hint);
   if (connection == nullptr) {
-    connection =
-        &connections_.insert(header.source, {.placed = {}, .incarnation = header.incarnation - 1});
+    connections_.insert(header.source, {.placed = {}, .incarnation = header.incarnation - 1});
+    connection = connections_.find(header.source, slot_hint);
     connection->sender.is_remote =
         nic.profile->paces_uplinks &&
         nic.profile->get_location(header.source).leaf != nic.location.leaf;
@@ -283,6 +288,7 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
     while (!connection->deliveries.is_empty()) {
       deliveries_.release(connection->deliveries.pop_first(deliveries_));
     }
+    acks_.clear_plain_members(header.source);
     tracker_.reset(connection->placed, acknowledged_sequence);
     connection->incarnation = header.incarnation;
     connection->end_sequence = acknowledged_sequence;
@@ -300,6 +306,10 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   const std::uint32_t end_sequence = backlog.end_sequence + (backlog.weight.bits & 1U);
   if (compute_distance(connection->end_sequence, end_sequence) > 0) {
     connection->end_sequence = end_sequence;
+  }
+  // The last stripe of a train has the same weight.
+  if (is_ack_deferred(*nic.profile, header) && connection->sender.share.is_active) {
+    return connection;
   }
   senders_.remove_sender(connection->sender);
   if (connection->has_incomplete_write() && backlog.weight.bits > 1) {
@@ -321,8 +331,9 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
 }
 
 SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& health,
-                                             const PacketHeader& header, Picoseconds now) {
-  if (PendingAck* ack = acks_.find(header)) {
+                                             const PacketHeader& header, std::uint32_t plane,
+                                             Picoseconds now, std::uint32_t& number) {
+  if (PendingAck* ack = acks_.find(header, number)) {
     return ack;
   }
   const DataFields& data = header.data;
@@ -330,8 +341,6 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
   const std::uint32_t packet_count = nic.profile->count_packets(data.write_size);
   const Backlog backlog = {header.sequence - data.packet_index + packet_count,
                            {static_cast<std::uint16_t>(data.weight_bits)}};
-  const bool is_deferred =
-      (header.flags & HeaderFlags::kDefersAck) != 0 && nic.profile->train_length > 1;
   const Connection* connection =
       open_connection(nic, header, data.unacknowledged_count, backlog, now, slot_hint);
   if (connection == nullptr) {
@@ -344,7 +353,10 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
   PendingAck& ack = acks_.open(header);
   initialize_ack(ack, header, data.stripe_id, now);
   ack.connection_slot = slot_hint;
-  ack.is_deferred = is_deferred;
+  ack.first_plane = static_cast<std::uint8_t>(plane);
+  ack.is_deferred = is_ack_deferred(*nic.profile, header);
+  ack.has_member_offsets = nic.profile->reports_arrival_offsets();
+  ack.is_open = true;
   ack.awaited = make_member_mask(member_count) ^
                 tracker_.find_members(connection->placed, header.sequence, member_count);
   if (ack.awaited == make_member_mask(member_count)) {

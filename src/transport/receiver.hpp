@@ -19,9 +19,15 @@
 namespace spray::transport {
 
 enum class PlainResult : std::uint8_t {
-  kRefused,       // Nothing has changed.
-  kPlaced,        // No deadline has changed.
-  kAcknowledged,  // Placed, as the last member of its stripe.
+  kRefused,    // Nothing has changed.
+  kPlaced,     // No deadline has changed.
+  kCompleted,  // Placed, as the last member of its stripe.
+};
+
+// A data stripe whose connection, region and bounds the receiver has checked.
+struct PlainStripe {
+  std::uint64_t address;  // Of member 0's payload.
+  std::uint32_t ack_number;
 };
 
 // Places a packet that parity has repaired: member 0 of the header, with the first bytes of the
@@ -48,11 +54,13 @@ class Receiver {
   [[nodiscard]] bool handle_data(NicContext& nic, const PathHealth& health,
                                  const PacketHeader& header, Member member, Picoseconds now,
                                  Placement& placement);
-  // As handle_data for an intact member, if an earlier one has checked the stripe's region and no
-  // write can complete. Sets `address` to that of the payload, which is one MTU.
+  // See Endpoint for these two.
+  [[nodiscard]] bool open_plain_stripe(NicContext& nic, const PathHealth& health,
+                                       const PacketHeader& header, std::uint32_t plane,
+                                       Picoseconds now, PlainStripe& stripe);
   [[nodiscard]] PlainResult try_place_member(NicContext& nic, const PathHealth& health,
-                                             const PacketHeader& header, Member member,
-                                             Picoseconds now, std::uint64_t& address);
+                                             std::uint32_t ack_number, Member member,
+                                             Picoseconds now);
   void decode_parity(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                      Member member, BlockPayload payload, Picoseconds now,
                      const RepairHandler& handle_repair);
@@ -170,7 +178,7 @@ class Receiver {
   bool load_region(MemoryKey key);
   // Returns the stripe's pending ACK, which it opens if there is none.
   PendingAck* open_ack(NicContext& nic, const PathHealth& health, const PacketHeader& header,
-                       Picoseconds now);
+                       std::uint32_t plane, Picoseconds now, std::uint32_t& number);
   bool place_packet(NicContext& nic, Connection& connection, PendingAck& ack,
                     const PacketHeader& header, std::uint32_t member_index, Placement& placement);
   // Returns nothing if the packet at `sequence` may be placed, and otherwise the status of its ACK.
@@ -236,47 +244,69 @@ class Receiver {
 
 // The path of every data packet is inlined into the driver's loop.
 
+[[gnu::always_inline]] inline bool Receiver::open_plain_stripe(NicContext& nic,
+                                                               const PathHealth& health,
+                                                               const PacketHeader& header,
+                                                               std::uint32_t plane, Picoseconds now,
+                                                               PlainStripe& stripe) {
+  const DataFields& data = header.data;
+  const Region* region = find_region(data.key);
+  if (region == nullptr || !region->contains_write(data) || has_rejections_ ||
+      data.parity_row_count != 0 || region->lifetime == RegionLifetime::kUntilRevoked)
+      [[unlikely]] {
+    return false;
+  }
+  PendingAck* const ack = open_ack(nic, health, header, plane, now, stripe.ack_number);
+  if (ack == nullptr || !nic.completions.is_empty() ||
+      connections_.get_value(ack->connection_slot).incarnation != header.incarnation) [[unlikely]] {
+    return false;
+  }
+  // The last packet of a write may be short, and may bring a completion.
+  const std::uint32_t mtu = nic.profile->config.mtu;
+  const std::uint32_t member_count = count_bits(header.plane_mask);
+  const bool ends_write = get_write_offset(header, member_count, mtu) >= data.write_size;
+  ack->plain_members = ack->awaited & make_member_mask(member_count - (ends_write ? 1 : 0));
+  stripe.address = region->base_address + data.remote_offset + get_write_offset(header, 0, mtu);
+  return true;
+}
+
 [[gnu::always_inline]] inline PlainResult Receiver::try_place_member(NicContext& nic,
                                                                      const PathHealth& health,
-                                                                     const PacketHeader& header,
-                                                                     Member member, Picoseconds now,
-                                                                     std::uint64_t& address) {
-  PendingAck* const ack = acks_.find_by_hint(header);
-  const auto member_bit = static_cast<MemberMask>(1U << member.index);
-  if (ack == nullptr || (ack->plain_members & ack->awaited & member_bit) == 0) [[unlikely]] {
+                                                                     std::uint32_t ack_number,
+                                                                     Member member,
+                                                                     Picoseconds now) {
+  PendingAck* const ack = acks_.find(ack_number);
+  if (ack == nullptr || (std::uint32_t{ack->plain_members} >> member.index & 1) == 0) [[unlikely]] {
     return PlainResult::kRefused;
   }
   Connection& connection = connections_.get_value(ack->connection_slot);
-  const std::uint32_t sequence = header.sequence + member.index;
+  const std::uint32_t sequence = ack->sequence + member.index;
   // Only the packet at the cumulative sequence can release a completion.
-  if (connection.incarnation != header.incarnation ||
-      (!connection.deliveries.is_empty() && sequence == connection.placed.cumulative) ||
+  if ((!connection.deliveries.is_empty() && sequence == connection.placed.cumulative) ||
       !SequenceTracker::try_insert(connection.placed, sequence)) [[unlikely]] {
     return PlainResult::kRefused;
   }
-  address = ack->address + std::uint64_t{member.index} * nic.profile->config.mtu;
+  const auto member_bit = static_cast<MemberMask>(1U << member.index);
   ack->add_arrival_offset(*nic.profile, member.index, now);
   ack->return_planes |= PlaneMask{1} << member.plane;
-  ack->arrived |= member_bit;
+  ack->flags |= HeaderFlags::kHasNewBytes;
   ack->marked |= static_cast<MemberMask>((member.marks & PacketMarks::kEcn) << member.index);
+  ack->arrived |= member_bit;
   ack->awaited ^= member_bit;
   if (ack->awaited != 0) [[likely]] {
     return PlainResult::kPlaced;
   }
   ack->last_member = member.index & 0xfU;
   close_ack(nic, health, *ack, now);
-  return PlainResult::kAcknowledged;
+  return PlainResult::kCompleted;
 }
 
 [[gnu::always_inline]] inline bool Receiver::handle_data(NicContext& nic, const PathHealth& health,
                                                          const PacketHeader& header, Member member,
                                                          Picoseconds now, Placement& placement) {
-  PendingAck* ack = acks_.find_by_hint(header);
-  if (ack == nullptr) {
-    ack = open_ack(nic, health, header, now);
-  }
-  Connection* connection =
-      ack != nullptr ? connections_.find(header.source, ack->connection_slot) : nullptr;
+  std::uint32_t ack_number = 0;
+  PendingAck* const ack = open_ack(nic, health, header, member.plane, now, ack_number);
+  Connection* connection = ack != nullptr ? &connections_.get_value(ack->connection_slot) : nullptr;
   if (connection == nullptr || connection->incarnation != header.incarnation) [[unlikely]] {
     ++nic.counters.rejected_packets;
     return false;
@@ -304,9 +334,9 @@ class Receiver {
     ack->marked |= (member.marks & PacketMarks::kEcn) != 0 ? member_bit : MemberMask{0};
     is_new = place_packet(nic, *connection, *ack, header, member.index, placement);
   }
-  ack->first_plane = ack->return_planes == 0 ? member.plane : ack->first_plane;
   ack->return_planes |= PlaneMask{1} << member.plane;
   ack->awaited &= static_cast<MemberMask>(~member_bit);
+  ack->plain_members &= ack->awaited;
   if (ack->awaited == 0) {
     ack->last_member = member.index & 0xfU;
     close_ack(nic, health, *ack, now);
@@ -351,12 +381,6 @@ class Receiver {
     deliver_writes(nic, header.source, connection);
   }
   placement = {region->base_address + data.remote_offset + write_offset, size};
-  const std::uint32_t member_count = count_bits(header.plane_mask);
-  const bool ends_write = get_write_offset(header, member_count, mtu) >= data.write_size;
-  ack.plain_members = data.parity_row_count != 0
-                          ? MemberMask{0}
-                          : make_member_mask(member_count - (ends_write ? 1 : 0));
-  ack.address = placement.address - std::uint64_t{member_index} * mtu;
   return true;
 }
 

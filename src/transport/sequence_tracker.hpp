@@ -59,7 +59,7 @@ class SequenceTracker {
       return false;
     }
     const std::uint64_t bits = set.bits | std::uint64_t{1} << distance;
-    const int advance = std::countr_one(bits);
+    const int advance = __builtin_ctzll(~bits);  // The top bit is clear.
     set.bits = bits >> advance;
     set.cumulative += advance;
     return true;

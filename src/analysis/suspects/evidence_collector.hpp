@@ -48,6 +48,14 @@ class EvidenceCollector {
     }
   }
 
+  // Bit 0 is set if record_arrival needs the unmarked members of the data stripe `header`, and bit
+  // 1 if it needs those with an ECN mark.
+  [[nodiscard, gnu::always_inline]] std::uint32_t get_recorded_marks(
+      const transport::PacketHeader& header) const {
+    return (hash_stripe(header) < counting_threshold_ ? 3U : 0U) |
+           (congestion_marks_ & transport::PacketMarks::kEcn) << 1U;
+  }
+
   void record_observation(NicId nic, const transport::RouteObservation& observation,
                           Picoseconds time);
   // `kind` is kCorrupt or kDuplicate.

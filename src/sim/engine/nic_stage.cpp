@@ -54,6 +54,7 @@ NicStage::NicStage(fabric::LeafLinks& links, nic::LeafNics& nics,
 }
 
 void NicStage::run_interval(Picoseconds begin, Picoseconds end, Workspace& workspace) {
+  workspace.checked_stripes.invalidate_entries();
   // Every second interval starts with the blocks that ran last, which are still in the cache.
   const bool is_descending = begin / (end - begin) % 2 != 0;
   for (std::size_t position = 0; position < blocks_.size(); ++position) {
@@ -165,6 +166,32 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
   return signal_time < deadline && nic.get_transport_deadline() != kNever ? signal_time : deadline;
 }
 
+[[gnu::always_inline]] inline bool NicStage::place_member(nic::SimulatedNic& nic,
+                                                          std::uint32_t index,
+                                                          const CheckedStripeCache::Entry& entry,
+                                                          const Packet& packet, Picoseconds now) {
+  const transport::PacketHeader& header = links_->get_header(packet);
+  const transport::PlainResult result =
+      nic.try_place_member(entry.stripe, header, fabric::get_member(header, packet), now);
+  if (result == transport::PlainResult::kRefused) [[unlikely]] {
+    deliver_packet(nic, index, packet, now);
+  }
+  return result == transport::PlainResult::kPlaced;
+}
+
+[[gnu::noinline]] void NicStage::place_first_member(nic::SimulatedNic& nic, std::uint32_t index,
+                                                    CheckedStripeCache::Entry& entry,
+                                                    std::uint64_t epoch, const Packet& packet,
+                                                    Picoseconds now) {
+  if (nic.open_plain_stripe(links_->stripes.get_stripe(packet.stripe), packet.plane, now,
+                            entry.stripe)) [[likely]] {
+    entry.tag = epoch + packet.stripe;
+    place_member(nic, index, entry, packet, now);
+  } else {
+    deliver_packet(nic, index, packet, now);
+  }
+}
+
 [[gnu::noinline]] void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end,
                                          LineCursor cursor, Workspace& workspace) {
   const std::uint32_t index = task.nic_index;
@@ -178,22 +205,23 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
                                    : 0;
   links_->counts.delivered += task.arrival_count;
   links_->counts.delivered_data += task.arrival_count;
+  CheckedStripeCache& cache = workspace.checked_stripes;
+  const std::uint64_t epoch = cache.get_epoch();
   for (const Packet& packet : task.get_arrivals()) {
     cursor.load_next_line();
     const Picoseconds now = fabric::get_key_time(packet.key, end);
     if (wake_time < now) {
       wake_time = run_timers(index, wake_time, now, workspace);
     }
-    auto result = transport::PlainResult::kRefused;
-    if ((packet.flags | unsigned{PacketFlags::kEcn}) == plain_flags) [[likely]] {
-      const transport::Stripe& stripe = links_->stripes.get_stripe(packet.stripe);
-      result = nic.try_place_member(stripe, fabric::get_member(stripe.header, packet), now);
-      if (result == transport::PlainResult::kPlaced) [[likely]] {
+    CheckedStripeCache::Entry& entry = cache.get_entry(packet.stripe);
+    if ((packet.flags | unsigned{PacketFlags::kEcn}) != plain_flags) [[unlikely]] {
+      deliver_packet(nic, index, packet, now);
+    } else if (entry.tag == epoch + packet.stripe) [[likely]] {
+      if (place_member(nic, index, entry, packet, now)) [[likely]] {
         continue;
       }
-    }
-    if (result == transport::PlainResult::kRefused) {
-      deliver_packet(nic, index, packet, now);
+    } else {
+      place_first_member(nic, index, entry, epoch, packet, now);
     }
     wake_time = std::max(get_wake_time(nic, signal), now);
   }

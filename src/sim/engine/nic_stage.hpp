@@ -72,6 +72,13 @@ class NicStage {
                   fabric::Buffer<NicTask>& tasks) const;
   void run_nic(const NicTask& task, Picoseconds begin, Picoseconds end, LineCursor cursor,
                Workspace& workspace);
+  // These two take a full-size data packet. The first returns true if no deadline has changed.
+  bool place_member(nic::SimulatedNic& nic, std::uint32_t index,
+                    const CheckedStripeCache::Entry& entry, const fabric::Packet& packet,
+                    Picoseconds now);
+  void place_first_member(nic::SimulatedNic& nic, std::uint32_t index,
+                          CheckedStripeCache::Entry& entry, std::uint64_t epoch,
+                          const fabric::Packet& packet, Picoseconds now);
   // Returns the next wake time.
   Picoseconds run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,
                          Workspace& workspace);

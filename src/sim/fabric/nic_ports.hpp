@@ -201,6 +201,9 @@ inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
   const CableDelay* const cable_delays = get_cable_delays(request.nic_index);
   Packet prototype = stripe.prototype;
   prototype.flags = is_control ? PacketFlags::kControl : PacketFlags::kFullSize;
+  prototype.port = is_hashed ? 0 : prototype.port;
+  std::uint64_t fields = std::bit_cast<PacketWords>(prototype).fields;
+  asm("" : "+r"(fields));  // GCC would assemble them again for each member.
   const auto send_member = [&](std::uint32_t plane, auto select_port) {
     const Picoseconds end_time = select_max_time(ready_time, idle_times[plane]) + duration;
     if (end_time >= max_end_time) [[unlikely]] {
@@ -208,12 +211,11 @@ inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
       return;
     }
     idle_times[plane] = end_time;
-    Packet packet = prototype;
     const Picoseconds delayed_end_time = end_time + cable_delays[plane];
-    packet.port = select_port(delayed_end_time + hop_delay);
+    const std::uint64_t port = select_port(delayed_end_time + hop_delay);
     store_words({make_order_key(delayed_end_time, 0) + key_offset,
-                 std::bit_cast<PacketWords>(packet).fields +
-                     (std::uint64_t{plane} << get_field_shift(offsetof(Packet, plane)))},
+                 fields + (std::uint64_t{plane} << get_field_shift(offsetof(Packet, plane))) +
+                     (port << get_field_shift(offsetof(Packet, port)))},
                 outputs[plane].append_element());
   };
   if (is_hashed) {
@@ -227,7 +229,7 @@ inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
     }
   } else {
     visit_planes(healthy_planes, [&](std::uint32_t plane) {
-      send_member(plane, [&](Picoseconds /*arrival_time*/) { return prototype.port; });
+      send_member(plane, [&](Picoseconds /*arrival_time*/) { return 0U; });
     });
   }
   return other_planes;

@@ -53,10 +53,15 @@ class ClockedEndpoint : private Endpoint {
     return Endpoint::handle_packet(header, member, now + clock_offset_);
   }
 
+  [[nodiscard, gnu::always_inline]] bool open_plain_stripe(const transport::PacketHeader& header,
+                                                           std::uint32_t plane, Picoseconds now,
+                                                           transport::PlainStripe& stripe) {
+    return Endpoint::open_plain_stripe(header, plane, now + clock_offset_, stripe);
+  }
+
   [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
-      const transport::PacketHeader& header, transport::Member member, Picoseconds now,
-      std::uint64_t& address) {
-    return Endpoint::try_place_member(header, member, now + clock_offset_, address);
+      std::uint32_t ack_number, transport::Member member, Picoseconds now) {
+    return Endpoint::try_place_member(ack_number, member, now + clock_offset_);
   }
 
   void decode_parity(const transport::PacketHeader& header, transport::Member member,

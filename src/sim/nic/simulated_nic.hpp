@@ -30,6 +30,14 @@ inline bool has_real_payload(const transport::Stripe& stripe) {
 // Distinct sources of the writes to `nic`.
 std::uint32_t count_sources(const workload::TrafficPlan& plan, NicId nic);
 
+// What the full-size members of an arriving stripe share, once it is checked.
+struct CheckedStripe {
+  std::uint64_t offset;  // Of member 0, in its write.
+  std::uint32_t incoming_index;
+  std::uint32_t ack_number;
+  std::uint32_t recorded_marks;  // See EvidenceCollector::get_recorded_marks.
+};
+
 // One NIC and its share of a host: a transport endpoint, the application that posts the planned
 // writes, the memory that checks them, and the host's crashes and pauses.
 //
@@ -70,21 +78,39 @@ class BasicSimulatedNic {
     return host_state_ == workload::HostState::kRunning && host_deadline_ >= time;
   }
 
-  // A shortcut of handle_packet on a running host, for an intact synthetic payload of one MTU.
+  // These two are a shortcut of handle_packet on a running host, for intact synthetic payloads of
+  // one MTU. See Endpoint::open_plain_stripe.
+  [[nodiscard, gnu::always_inline]] bool open_plain_stripe(const transport::Stripe& stripe,
+                                                           std::uint32_t plane, Picoseconds now,
+                                                           CheckedStripe& checked) {
+    transport::PlainStripe plain{};
+    if (is_client_packet(stripe.header) ||
+        !endpoint_.open_plain_stripe(stripe.header, plane, now, plain) ||
+        !memory_.is_expected_payload(plain.address, stripe.source_address)) [[unlikely]] {
+      return false;
+    }
+    checked = {
+        .offset = plain.address & workload::kOffsetMask,
+        .incoming_index = static_cast<std::uint32_t>(plain.address >> workload::kOffsetBits),
+        .ack_number = plain.ack_number,
+        .recorded_marks = recorder_->get_evidence_collector().get_recorded_marks(stripe.header)};
+    return true;
+  }
   [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
-      const transport::Stripe& stripe, transport::Member member, Picoseconds now) {
-    transport::Placement placement{.address = 0, .size = get_mtu()};
+      const CheckedStripe& checked, const transport::PacketHeader& header, transport::Member member,
+      Picoseconds now) {
     const transport::PlainResult result =
-        endpoint_.try_place_member(stripe.header, member, now, placement.address);
+        endpoint_.try_place_member(checked.ack_number, member, now);
     if (result == transport::PlainResult::kRefused) [[unlikely]] {
       return result;
     }
-    recorder_->get_evidence_collector().record_arrival(stripe.header, member,
-                                                       /*is_data=*/true, now);
-    if (memory_.place_synthetic_payload(placement, get_member_address(stripe, member.index), now))
-        [[likely]] {
-      recorder_->record_placement(index_, stripe.header, member.index, placement.size, now);
+    if ((checked.recorded_marks >> member.marks & 1) != 0) [[unlikely]] {
+      recorder_->get_evidence_collector().record_arrival(header, member, /*is_data=*/true, now);
     }
+    memory_.record_placement(checked.incoming_index,
+                             checked.offset + std::uint64_t{member.index} * get_mtu(), get_mtu(),
+                             now);
+    recorder_->record_placement(index_, header, member.index, get_mtu(), now);
     return result;
   }
 

@@ -43,24 +43,31 @@ class SimulatedMemory {
   // Returns false if the payload belongs to a write that failed in an earlier step.
   [[gnu::always_inline]] bool place_payload(const transport::Placement& placement,
                                             const Payload& payload, Picoseconds now) {
-    return payload.is_corrupt || (payload.source_address & kRealPayloadBit) != 0
-               ? place_irregular_payload(placement, payload, now)
-               : place_synthetic_payload(placement, payload.source_address, now);
+    if (payload.is_corrupt || !is_expected_payload(placement.address, payload.source_address))
+        [[unlikely]] {
+      return place_irregular_payload(placement, payload, now);
+    }
+    record_placement(static_cast<std::uint32_t>(placement.address >> kOffsetBits),
+                     placement.address & kOffsetMask, placement.size, now);
+    return true;
   }
 
-  // As place_payload, for an intact payload without real bytes.
-  [[gnu::always_inline]] bool place_synthetic_payload(transport::Placement placement,
-                                                      std::uint64_t source_address,
-                                                      Picoseconds now) {
-    const std::uint64_t index = placement.address >> kOffsetBits;
-    const std::uint64_t offset = placement.address & kOffsetMask;
-    if (index >= halves_.size() || source_address != get_expected_source_address(index) + offset)
-        [[unlikely]] {
-      return place_irregular_payload({placement.address, placement.size},
-                                     {source_address, {}, /*is_corrupt=*/false}, now);
+  // Whether the synthetic payload from `source_address` belongs at `address` in this step.
+  [[nodiscard, gnu::always_inline]] bool is_expected_payload(std::uint64_t address,
+                                                             std::uint64_t source_address) const {
+    const std::uint64_t index = address >> kOffsetBits;
+    return index < halves_.size() && (source_address & kRealPayloadBit) == 0 &&
+           source_address == get_expected_source_address(index) + (address & kOffsetMask);
+  }
+  // Takes an expected payload at `offset` in the buffer of write `index`.
+  [[gnu::always_inline]] void record_placement(std::uint32_t index, std::uint64_t offset,
+                                               std::uint32_t size, Picoseconds now) {
+    ReceiverHalf& half = halves_[index];
+    if (!half.is_inner_placement(size)) [[unlikely]] {
+      record_boundary_placement(index, offset, size, now);
+      return;
     }
-    record_placement(static_cast<std::uint32_t>(index), offset, placement.size, now);
-    return true;
+    half.add_placement(offset, size, now);
   }
 
   // Takes the receive completion whose immediate is `index`. Returns false if it belongs to a write
@@ -110,16 +117,6 @@ class SimulatedMemory {
  private:
   [[nodiscard]] std::uint64_t get_expected_source_address(std::uint64_t index) const {
     return step_source_address_ | (index & kIndexTagMask) << kOffsetBits;
-  }
-
-  [[gnu::always_inline]] void record_placement(std::uint32_t index, std::uint64_t offset,
-                                               std::uint32_t size, Picoseconds now) {
-    ReceiverHalf& half = halves_[index];
-    if (!half.is_inner_placement(size)) [[unlikely]] {
-      record_boundary_placement(index, offset, size, now);
-      return;
-    }
-    half.add_placement(offset, size, now);
   }
 
   // The first or last placement of a write, or one too many.
