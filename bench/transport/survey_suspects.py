@@ -4,6 +4,7 @@
 A confirmed row is right if it names a fault, partial if it names only a link or switch inside a
 faulty component, and otherwise healthy. A fault is listed if any row names it. One that loses
 packets counts only if it destroyed at least 5 data packets; every slow or delayed one counts.
+Seeds from 10^12 on have several pods.
 """
 
 import csv
@@ -39,7 +40,7 @@ class Outcome(NamedTuple):
 
 def get_component(entry: Table, scenario: Table) -> Component:
     """The coordinates of a fault, or of a row of suspects.csv, that routes can tell apart."""
-    keys = ["target", "plane", "leaf", "nic", "host"]
+    keys = ["target", "plane", "pod", "leaf", "nic", "host"]
     keys += ["spine"] if scenario["transport"]["path_label"] == "source-route" else []
     if entry["target"] == "host" and scenario["fabric"]["nics_per_host"] == 1:
         entry = {"target": "nic", "nic": entry["host"]}
@@ -48,6 +49,11 @@ def get_component(entry: Table, scenario: Table) -> Component:
 
 def find_leaf(nic: int, fabric: Table) -> int:
     host_size: int = fabric["nics_per_host"]
+    if fabric.get("pods", 1) > 1:
+        pod_fabric = {**fabric, "hosts": fabric["hosts"] // fabric["pods"], "pods": 1}
+        pod_size = pod_fabric["hosts"] * host_size
+        leaf_count = find_leaf(pod_size - 1, pod_fabric) + 1
+        return int(nic // pod_size * leaf_count + find_leaf(nic % pod_size, pod_fabric))
     if fabric["nic_ports"] == "one-plane":
         index = nic // fabric["planes"]
     elif fabric["cabling"] == "rail-optimized":
@@ -62,10 +68,15 @@ def is_inside(row: Component, fault: Component, fabric: Table) -> bool:
     if "nic" in coordinates:
         nic = int(coordinates["nic"])
         coordinates.update(leaf=str(find_leaf(nic, fabric)), host=str(nic // fabric["nics_per_host"]))
+    if "leaf" in coordinates and "pods" in fabric:
+        leaf_count = find_leaf(fabric["hosts"] * fabric["nics_per_host"] - 1, fabric) + 1
+        coordinates["pod"] = str(int(coordinates["leaf"]) * fabric["pods"] // leaf_count)
     target = dict(fault)["target"]
     is_narrower = {
-        "spine": coordinates["target"] == "fabric-link",
+        "spine": coordinates["target"] in ("fabric-link", "core-link"),
+        "core": coordinates["target"] == "core-link",
         "fabric-link": False,
+        "core-link": False,
     }.get(target, True)
     return is_narrower and all(coordinates.get(key) == value for key, value in fault[1:])
 

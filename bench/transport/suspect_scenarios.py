@@ -10,6 +10,7 @@ Table = dict[str, Any]
 
 KINDS = ("down", "flap", "drop", "corrupt", "degrade", "delay")
 TARGETS = ("fabric-link",) * 4 + ("nic-link",) * 3 + ("spine", "leaf")
+FIRST_POD_SEED = 10**12
 # The NICs of a fabric and of one of its leaves.
 SHAPES = ((24, 8), (32, 8), (32, 8), (32, 16), (24, 4), (48, 8), (48, 16), (64, 16))
 
@@ -334,6 +335,22 @@ FAMILIES: Sequence[tuple[str, Callable[[Scenario], None]]] = (
 )
 
 
+def add_pods(scenario: Scenario) -> None:
+    """Splits the fabric into pods, gives its tiers their own rates, and moves some faults to the cores."""
+    choose = scenario.generator.choice
+    fabric = scenario.fabric
+    rate = int(fabric["link_rate"].removesuffix("Gbps"))
+    fabric.update(uplink_rate=f"{rate * choose((1, 1, 2))}Gbps", cores=choose((1, 2, 4)))
+    fabric["pods"] = choose([count for count in (2, 3, 4) if fabric["hosts"] % count == 0])
+    fabric["core_link_delay"] = f"{choose((1, 5, 10))}us"
+    for fault in scenario.fault:
+        is_drawn = "plane" not in fault and "count" not in fault
+        if fault["target"] in ("fabric-link", "spine") and is_drawn and choose((True, False)):
+            fault["target"] = "core" if fault["target"] == "spine" else "core-link"
+        elif fault["target"] == "spine" and "count" in fault:
+            fault["pod"] = 0
+
+
 def get_family(seed: int) -> str:
     return FAMILIES[seed % len(FAMILIES)][0]
 
@@ -341,4 +358,6 @@ def get_family(seed: int) -> str:
 def draw_scenario(seed: int) -> str:
     scenario = Scenario(random.Random(seed))
     FAMILIES[seed % len(FAMILIES)][1](scenario)
+    if seed >= FIRST_POD_SEED:
+        add_pods(scenario)
     return scenario.format_text(seed)

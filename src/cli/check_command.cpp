@@ -14,6 +14,7 @@ namespace spray::cli {
 namespace {
 
 constexpr std::size_t kMaxListedFaultCount = 10;
+constexpr std::uint64_t kMaxSwitchPortCount = 512;
 
 using report::format_count;
 
@@ -27,13 +28,68 @@ void print_row(std::string_view label, std::string_view value) {
   fmt::print("{:<14}{}\n", label, value);
 }
 
+struct SwitchTier {
+  std::string_view name;
+  std::uint64_t switch_count;  // In all planes.
+  std::uint64_t port_count;    // Of each.
+};
+
+std::vector<SwitchTier> list_switch_tiers(const Topology& topology) {
+  const FabricConfig& fabric = topology.get_config();
+  const std::uint64_t plane_count = fabric.plane_count;
+  std::vector<SwitchTier> tiers{{"leaves", plane_count * topology.get_leaf_count(),
+                                 fabric.nics_per_leaf + fabric.spine_count},
+                                {"spines", plane_count * fabric.pod_count * fabric.spine_count,
+                                 topology.get_pod_leaf_count() + fabric.core_count}};
+  if (fabric.has_pods()) {
+    tiers.push_back(
+        {"cores", plane_count * fabric.spine_count * fabric.core_count, fabric.pod_count});
+  }
+  return tiers;
+}
+
 void print_fabric(const Topology& topology) {
   const FabricConfig& fabric = topology.get_config();
   print_row("hosts", format_count(fabric.host_count));
   print_row("NICs", format_count(fabric.get_nic_count()));
-  print_row("planes", fmt::format("{}, each with {} leaves and {} spines, at {}",
-                                  fabric.plane_count, topology.get_leaf_count(), fabric.spine_count,
-                                  format_rate(fabric.link_rate.get_bits_per_second())));
+  const auto format_tier_rate = [&](LinkTier tier) {
+    return format_rate(fabric.get_rate(tier).get_bits_per_second());
+  };
+  const std::uint64_t spine_count = std::uint64_t{fabric.pod_count} * fabric.spine_count;
+  const std::uint64_t core_count = std::uint64_t{fabric.spine_count} * fabric.core_count;
+  print_row(
+      "planes",
+      fmt::format(
+          "{}, each with {} leaves and {} spines, at {}{}", fabric.plane_count,
+          topology.get_leaf_count(), spine_count, format_tier_rate(LinkTier::kNic),
+          fabric.uplink_rate ? ", and uplinks at " + format_tier_rate(LinkTier::kUplink) : ""));
+  if (fabric.has_pods()) {
+    print_row("pods",
+              fmt::format("{}, joined by {} cores in each plane, at {} over {}", fabric.pod_count,
+                          format_count(core_count), format_tier_rate(LinkTier::kCore),
+                          format_duration(fabric.get_delay(LinkTier::kCore))));
+  }
+  std::string switches;
+  for (const auto& [name, count, port_count] : list_switch_tiers(topology)) {
+    switches += fmt::format("{}{} {} of {} ports", switches.empty() ? "" : ", ",
+                            format_count(count), name, format_count(port_count));
+  }
+  print_row("switches", switches);
+  const std::uint64_t nic_link_count =
+      std::uint64_t{fabric.get_nic_count()} * std::popcount(topology.get_location(0).plane_mask);
+  const std::uint64_t switch_link_count =
+      (std::uint64_t{topology.get_leaf_count()} * fabric.spine_count +
+       core_count * fabric.pod_count) *
+      fabric.plane_count;
+  print_row("links", fmt::format("{} to NICs, and {} between switches with {} optical ports",
+                                 format_count(nic_link_count), format_count(switch_link_count),
+                                 format_count(2 * switch_link_count)));
+  for (const auto& [name, count, port_count] : list_switch_tiers(topology)) {
+    if (port_count > kMaxSwitchPortCount) {
+      print_row("warning", fmt::format("the {} need {} ports, and a switch has at most {}", name,
+                                       format_count(port_count), kMaxSwitchPortCount));
+    }
+  }
 }
 
 void print_load(const engine::Model& model) {

@@ -353,7 +353,8 @@ bool IdealTracker::has_fatal_outage(const metrics::ResourceLoad& load,
     const Demand byte{.start = std::max(find_outage_start(*fault, start_) - start_, first_start) +
                                scenario.fabric.get_unloaded_round_trip(),
                       .wire_size = 1,
-                      .forwarding_delay = Picoseconds{0}};
+                      .forwarding_delay = Picoseconds{0},
+                      .distance = scenario.fabric.get_max_distance()};
     return byte.start < end &&
            timeline.compute_finish_time(byte) - byte.start >= scenario.transport.timeout;
   });

@@ -18,6 +18,13 @@ void draw_target(RandomStream& random, const Topology& topology, Fault& fault) {
   drawn.leaf = random.draw_index(topology.get_leaf_count());
   drawn.spine = random.draw_index(fabric.spine_count);
   drawn.host = random.draw_index(fabric.host_count);
+  if (fabric.has_pods()) {
+    fault.target =
+        random.draw_element({fault.target, fault.target, fault.target, kCoreLink, kCore});
+    fault.has_pod = fault.target == kSpine || fault.target == kCoreLink;
+    drawn.pod = random.draw_index(fabric.pod_count);
+    drawn.core = random.draw_index(fabric.core_count);
+  }
   if (fault.target == kNicLink && fabric.nic_ports == NicPorts::kOnePlane) {
     drawn.plane = std::countr_zero(topology.get_location(drawn.nic).plane_mask);
   }
@@ -45,7 +52,7 @@ void draw_link_effect(RandomStream& random, const Scenario& scenario, Fault& fau
     fault.down_time = fault.period * random.draw_integer(1, 7) / 8;
   } else if (fault.kind == kDegrade) {
     fault.bits_per_second =
-        scenario.fabric.link_rate.get_bits_per_second() / random.draw_integer(2, 16);
+        scenario.fabric.get_min_rate().get_bits_per_second() / random.draw_integer(2, 16);
   } else if (fault.kind == kDelay || (fault.kind == kDuplicate && random.draw_boolean(0.8))) {
     // A long delay carries packets into later steps, after their buffers were reused.
     fault.extra_delay = random.draw_duration(

@@ -50,8 +50,9 @@ class PathModel {
         continue;
       }
       const auto compute_share = [&](Hop up, Hop down, std::uint32_t leaf, std::uint32_t peer) {
-        return compute_link_share({up, plane, leaf, peer}) *
-               compute_link_share({down, plane, leaf, peer});
+        const std::uint32_t pod = topology_->get_pod(leaf);
+        return compute_link_share({up, plane, leaf, peer, pod}) *
+               compute_link_share({down, plane, leaf, peer, pod});
       };
       const double edge_share =
           compute_share(Hop::kNicToLeaf, Hop::kLeafToNic, first_leaf, first) *
@@ -62,12 +63,33 @@ class PathModel {
           shares.back() *= compute_share(Hop::kLeafToSpine, Hop::kSpineToLeaf, first_leaf, spine) *
                            compute_share(Hop::kLeafToSpine, Hop::kSpineToLeaf, second_leaf, spine);
         }
+        if (topology_->get_distance(first, second) == Distance::kFabric) {
+          shares.back() *= compute_core_share(plane, spine, topology_->get_pod(first_leaf),
+                                              topology_->get_pod(second_leaf));
+        }
       }
     }
     return shares;
   }
 
  private:
+  // That of the worst core, since a sender cannot avoid one.
+  [[nodiscard]] double compute_core_share(std::uint32_t plane, std::uint32_t spine,
+                                          std::uint32_t first_pod, std::uint32_t second_pod) const {
+    double min_share = 1.0;
+    for (std::uint32_t core = 0; core < topology_->get_config().core_count; ++core) {
+      double share = 1.0;
+      for (const std::uint32_t pod : {first_pod, second_pod}) {
+        for (const Hop hop : {Hop::kSpineToCore, Hop::kCoreToSpine}) {
+          share *= compute_link_share(
+              fabric::make_core_link(*topology_, hop, plane, {spine, pod, core}));
+        }
+      }
+      min_share = std::min(min_share, share);
+    }
+    return min_share;
+  }
+
   [[nodiscard]] double compute_link_share(const fabric::Link& link) const {
     double share = 1.0;
     for (const Fault& fault : faults_) {

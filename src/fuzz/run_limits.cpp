@@ -8,11 +8,11 @@
 namespace spray::fuzz {
 namespace {
 
-constexpr std::int64_t kLinksPerRoundTrip = 8;
+int count_route_links(const Scenario& scenario) { return scenario.fabric.has_pods() ? 6 : 4; }
 
 Picoseconds compute_packet_duration(const Scenario& scenario) {
-  return scenario.fabric.link_rate.compute_serialization_delay(scenario.transport.mtu +
-                                                               kHeaderSize);
+  return scenario.fabric.get_min_rate().compute_serialization_delay(scenario.transport.mtu +
+                                                                    kHeaderSize);
 }
 
 double count_step_packets(const Scenario& scenario) {
@@ -26,14 +26,16 @@ Picoseconds compute_loaded_round_trip(const Scenario& scenario) {
   const std::uint32_t queue_length =
       scenario.fabric.port_buffer_size / (scenario.transport.mtu + kHeaderSize);
   return scenario.fabric.get_unloaded_round_trip() + scenario.hardware.get_max_round_trip_delay() +
-         compute_packet_duration(scenario) * (4 + 3 * queue_length);
+         compute_packet_duration(scenario) *
+             (count_route_links(scenario) + (count_route_links(scenario) - 1) * queue_length);
 }
 
 Picoseconds compute_effect_end(const Scenario& scenario, const Fault& fault) {
   if (fault.end == kNever) {
     return kNever;
   }
-  return fault.end + scenario.fabric.signal_delay + kLinksPerRoundTrip * fault.extra_delay;
+  return fault.end + scenario.fabric.signal_delay +
+         2 * count_route_links(scenario) * fault.extra_delay;
 }
 
 Picoseconds compute_completion_allowance(const Scenario& scenario) {

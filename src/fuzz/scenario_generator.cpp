@@ -10,6 +10,7 @@
 #include "fuzz/posting_generator.hpp"
 #include "fuzz/random_stream.hpp"
 #include "fuzz/run_limits.hpp"
+#include "scenario/limits.hpp"
 #include "sim/workload/traffic_plan.hpp"
 
 // Each statement holds at most one draw, or nests them: the order in which operands are evaluated
@@ -68,6 +69,27 @@ void apply_extremes(RandomStream& random, Scenario& scenario) {
   }
   if (random.draw_boolean(kProbability)) {
     fabric.link_rate = LinkRate{random.draw_element({10U, 3200U}) * std::uint64_t{1'000'000'000}};
+  }
+}
+
+void generate_tiers(RandomStream& random, FabricConfig& fabric) {
+  const auto draw_rate = [&](LinkRate lower_rate) -> std::optional<LinkRate> {
+    const std::uint64_t quarter_count = random.draw_element({1U, 2U, 4U, 4U, 5U, 16U});
+    const std::uint64_t rate =
+        std::min(lower_rate.get_bits_per_second() / 4 * quarter_count, kMaxLinkRate);
+    return LinkRate{rate} == lower_rate ? std::nullopt : std::optional(LinkRate{rate});
+  };
+  fabric.uplink_rate = draw_rate(fabric.link_rate);
+  fabric.pod_count = random.draw_element({1U, 2U, 2U, 2U, 3U, 4U});
+  if (!fabric.has_pods()) {
+    return;
+  }
+  fabric.host_count =
+      (fabric.host_count + fabric.pod_count - 1) / fabric.pod_count * fabric.pod_count;
+  fabric.core_count = random.draw_integer(1, 4);
+  fabric.core_link_rate = draw_rate(fabric.get_rate(LinkTier::kUplink));
+  if (const int quarter_count = random.draw_element({1, 4, 4, 8, 20, 200}); quarter_count != 4) {
+    fabric.core_link_delay = fabric.link_delay * quarter_count / 4;
   }
 }
 
@@ -236,6 +258,9 @@ Scenario generate_basic_scenario(std::uint64_t seed) {
   scenario.transport = generate_transport(random);
   scenario.fabric = generate_fabric(random, scenario.transport.mtu);
   apply_extremes(random, scenario);
+  if (seed >= kFirstTieredSeed) {
+    generate_tiers(random, scenario.fabric);
+  }
   // The shortest timeouts expire while packets are in flight, so connections are reopened under
   // load.
   scenario.transport.timeout =

@@ -6,6 +6,9 @@
 
 namespace spray::fuzz {
 
+// From this seed on, scenarios have uplinks of their own rate, and most have several pods.
+inline constexpr std::uint64_t kFirstTieredSeed = 1'000'000'000'000;
+
 // A small valid scenario, a pure function of `seed`: up to 144 NICs, a few thousand data packets,
 // any topology, hardware, policy and traffic pattern, and up to 6 faults of any kind. Its writes
 // may fail.

@@ -149,9 +149,10 @@ std::vector<std::uint32_t> select_largest_indices(
 
 std::string describe_resource(const metrics::IdealBound& bound) {
   constexpr std::array kPrefixes{
-      "the ports out of NIC",           "the ports into NIC",    "the uplinks of leaf",
-      "the spine links into leaf",      "a connection from NIC", "the ring rounds from NIC",
-      "the dependency chain up to NIC", "the window of NIC",     "the post interval of NIC"};
+      "the ports out of NIC",           "the ports into NIC",     "the uplinks of leaf",
+      "the spine links into leaf",      "a connection from NIC",  "the ring rounds from NIC",
+      "the dependency chain up to NIC", "the window of NIC",      "the post interval of NIC",
+      "the core links out of pod",      "the core links into pod"};
   return fmt::format("{} {}", kPrefixes.at(static_cast<std::size_t>(bound.kind)), bound.index);
 }
 

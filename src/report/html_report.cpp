@@ -42,6 +42,8 @@ Json make_setup(const RunSummary& summary) {
           {"planes", fabric.plane_count},
           {"leaves", summary.topology.get_leaf_count()},
           {"spines", fabric.spine_count},
+          {"pods", fabric.pod_count},
+          {"cores", fabric.core_count},
           {"link_bits_per_second", fabric.link_rate.get_bits_per_second()},
           {"port_buffer_bytes", fabric.port_buffer_size},
           {"path_label", get_enum_name(transport.path_label)},
@@ -179,10 +181,12 @@ Json make_maps(const RunSummary& summary) {
     return plane * column_count + leaf / group_size;
   };
 
-  std::array<std::vector<metrics::PortTotals>, metrics::kPortTierCount> tiers;
+  std::array<std::vector<metrics::PortTotals>, metrics::kLeafPortTierCount> tiers;
   tiers.fill(std::vector<metrics::PortTotals>(plane_count * column_count));
   for (const auto& [group, ports] : summary.results.totals.ports) {
-    tiers.at(group.tier).at(get_cell(group.plane, group.leaf)).merge(ports);
+    if (group.tier < tiers.size()) {
+      tiers.at(group.tier).at(get_cell(group.plane, group.leaf)).merge(ports);
+    }
   }
   Json tier_maps = Json::array();
   for (const std::vector<metrics::PortTotals>& cells : tiers) {
@@ -200,7 +204,7 @@ Json make_maps(const RunSummary& summary) {
 
   std::vector<std::uint64_t> losses(plane_count * column_count);
   for (const auto& [link, totals] : summary.results.totals.links) {
-    if (totals.lost_packets != 0) {
+    if (totals.lost_packets != 0 && link.scope != metrics::LinkId::Scope::kCoreLink) {
       const bool is_nic_link = link.scope == metrics::LinkId::Scope::kNicLink;
       losses.at(get_cell(link.plane, is_nic_link ? summary.topology.get_location(link.node).leaf
                                                  : link.node)) += totals.lost_packets;

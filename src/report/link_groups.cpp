@@ -21,7 +21,8 @@ using suspects::describe_component;
 constexpr std::array kComponents{FaultTarget::kPlane, FaultTarget::kHost, FaultTarget::kNic,
                                  FaultTarget::kSpine, FaultTarget::kLeaf};
 
-// A plane and the index of a switch in it. A plane has index 0; a host or a NIC has plane 0.
+// A plane and the index of a switch in it, which counts spines across the pods. A plane has index
+// 0; a host or a NIC has plane 0.
 using ComponentId = std::pair<std::uint32_t, std::uint32_t>;
 
 struct Link {
@@ -37,13 +38,22 @@ struct Link {
 std::optional<ComponentId> find_component(const Topology& topology, FaultTarget component,
                                           const Link& link) {
   const auto [node, spine, plane, scope] = link.id;
+  const auto get_spine_id = [&](std::uint32_t pod) {
+    return ComponentId{link.id.plane, pod * topology.get_config().spine_count + link.id.spine};
+  };
+  if (scope == LinkId::Scope::kCoreLink && component != FaultTarget::kPlane) {
+    return component == FaultTarget::kSpine
+               ? std::optional(get_spine_id(metrics::get_core_link(link.id).pod))
+               : std::nullopt;
+  }
   switch (component) {
     case FaultTarget::kPlane:
       return ComponentId{plane, 0};
     case FaultTarget::kLeaf:
       return ComponentId{plane, link.is_nic_link() ? topology.get_location(node).leaf : node};
     case FaultTarget::kSpine:
-      return link.is_nic_link() ? std::nullopt : std::optional(ComponentId{plane, spine});
+      return link.is_nic_link() ? std::nullopt
+                                : std::optional(get_spine_id(topology.get_pod(node)));
     default:
       const std::uint32_t nic_count =
           component == FaultTarget::kHost ? topology.get_config().nics_per_host : 1;
@@ -72,7 +82,7 @@ bool has_most_links(const Topology& topology, FaultTarget component, ComponentId
     case FaultTarget::kNic:
       return is_majority(nic_link_count, port_count);
     case FaultTarget::kSpine:
-      return is_majority(fabric_link_count, topology.get_leaf_count());
+      return is_majority(fabric_link_count, topology.get_pod_leaf_count() + fabric.core_count);
     default:
       return is_majority(nic_link_count,
                          count_plane_links(topology.get_leaf_nics(id.second).size())) ||
@@ -81,13 +91,25 @@ bool has_most_links(const Topology& topology, FaultTarget component, ComponentId
 }
 
 // The links are a fact, but not that their component is at fault: each may have a fault of its own.
-std::string describe_group(FaultTarget target, ComponentId id, std::size_t link_count) {
+std::string describe_group(const FabricConfig& fabric, FaultTarget target, ComponentId id,
+                           std::size_t link_count) {
   const auto [plane, index] = id;
-  return fmt::format("{} links of {}", link_count,
-                     describe_component({target, plane, index, index, index, index}));
+  return fmt::format(
+      "{} links of {}", link_count,
+      describe_component(
+          {target, plane, index, index % fabric.spine_count, index, index,
+           fabric.has_pods() ? index / fabric.spine_count : suspects::Component::kAny}));
 }
 
 std::string describe_link(const Link& link) {
+  if (link.id.scope == LinkId::Scope::kCoreLink) {
+    const auto [spine, pod, core] = metrics::get_core_link(link.id);
+    return describe_component({.target = FaultTarget::kCoreLink,
+                               .plane = link.id.plane,
+                               .spine = spine,
+                               .pod = pod,
+                               .core = core});
+  }
   return describe_component({link.is_nic_link() ? FaultTarget::kNicLink : FaultTarget::kFabricLink,
                              link.id.plane, link.id.node, link.id.spine, link.id.node});
 }
@@ -127,7 +149,9 @@ void extract_groups(const Topology& topology, FaultTarget component, std::vector
     const std::vector<Link> members = select_alike_links(std::move(candidate_links));
     const std::uint64_t nic_link_count = std::ranges::count_if(members, &Link::is_nic_link);
     if (has_most_links(topology, component, id, nic_link_count, members.size() - nic_link_count)) {
-      groups.push_back({describe_group(component, id, members.size()), members.size(), {}});
+      groups.push_back({describe_group(topology.get_config(), component, id, members.size()),
+                        members.size(),
+                        {}});
       for (const Link& link : members) {
         groups.back().totals.merge(*link.totals);
         grouped_links.insert(link.id);

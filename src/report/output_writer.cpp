@@ -237,7 +237,7 @@ void OutputWriter::write_summary_files(RunStatus status, const RunCost& cost,
   const std::vector<suspects::Suspect> suspects =
       suspects::find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
   std::vector<store::OutputFile> files;
-  files.push_back({store::kSuspectsName, format_suspects_csv(suspects)});
+  files.push_back({store::kSuspectsName, format_suspects_csv(state.scenario->fabric, suspects)});
   RunSummary summary{*state.scenario, state.topology, state.plan, state.results,
                      status,          cost,           control,    suspects};
   files.push_back({store::kReportName, format_html_report(summary)});

@@ -23,7 +23,8 @@ using transport::PacketKind;
 // The events of one transmission of a packet, hop by hop.
 using Journey = std::vector<const HopEvent*>;
 
-constexpr std::array kHopNames{"NIC port", "leaf uplink", "spine port", "leaf downlink"};
+constexpr std::array kHopNames{"NIC port",      "leaf uplink",  "spine port",
+                               "leaf downlink", "spine uplink", "core port"};
 constexpr std::array kOutcomeNames{"delivered", "duplicated", "corrupted",
                                    "trimmed",   "dropped",    "lost"};
 
@@ -78,6 +79,13 @@ std::string format_packet_arguments(const HopEvent& event) {
   return fmt::format(R"("sequence":{},"label":{},"plane":{})",
                      event.header.sequence + (is_data(event) ? event.member.index : 0U),
                      event.header.label, event.link.plane);
+}
+
+std::string format_link_arguments(const fabric::Link& link) {
+  return fabric::is_core_hop(link.hop)
+             ? fmt::format(R"("pod":{},"spine":{},"core":{})", link.pod, link.peer, link.core)
+             : fmt::format(R"("leaf":{},"{}":{})", link.leaf,
+                           fabric::is_nic_hop(link.hop) ? "nic" : "spine", link.peer);
 }
 
 std::uint64_t get_data_key(const HopEvent& event) {
@@ -210,6 +218,8 @@ class TraceFormatter {
     for (const HopEvent* event : journey) {
       if (event->link.hop == Hop::kLeafToSpine && event->outcome != HopOutcome::kTrimmed) {
         arguments += fmt::format(R"(,"spine":{})", event->link.peer);
+      } else if (event->link.hop == Hop::kSpineToCore && event->outcome != HopOutcome::kTrimmed) {
+        arguments += fmt::format(R"(,"core":{})", event->link.core);
       }
     }
     const char* fate_name = kOutcomeNames.at(static_cast<std::size_t>(fate));
@@ -299,8 +309,7 @@ class TraceFormatter {
       return;
     }
     add_slice(track, hop_name, event.start_time, get_exit_time(event),
-              fmt::format(R"("leaf":{},"{}":{})", event.link.leaf,
-                          fabric::is_nic_hop(event.link.hop) ? "nic" : "spine", event.link.peer));
+              format_link_arguments(event.link));
     if (event.outcome == HopOutcome::kDuplicated) {
       return;
     }

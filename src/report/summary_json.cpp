@@ -19,10 +19,11 @@ namespace spray::report {
 namespace {
 
 constexpr std::array kStatusNames{"finished", "interrupted", "failed"};
-constexpr std::array kTierNames{"leaf_uplink", "spine", "leaf_downlink"};
-constexpr std::array kResourceNames{"nic_outbound",     "nic_inbound", "leaf_uplinks",
-                                    "leaf_downlinks",   "connection",  "ring_chain",
-                                    "dependency_chain", "window",      "post_interval"};
+constexpr std::array kTierNames{"leaf_uplink", "spine", "leaf_downlink", "spine_uplink", "core"};
+constexpr std::array kResourceNames{"nic_outbound",     "nic_inbound",  "leaf_uplinks",
+                                    "leaf_downlinks",   "connection",   "ring_chain",
+                                    "dependency_chain", "window",       "post_interval",
+                                    "pod_uplinks",      "pod_downlinks"};
 
 Json make_percentiles(const metrics::Histogram& histogram) {
   return {{"count", histogram.get_count()},
@@ -72,9 +73,10 @@ Json make_packets(const RunResults& results) {
   return packets;
 }
 
-Json make_tiers(const RunResults& results) {
+Json make_tiers(const FabricConfig& fabric, const RunResults& results) {
   Json tiers;
-  for (std::size_t tier = 0; tier < metrics::kPortTierCount; ++tier) {
+  for (std::size_t tier = 0;
+       tier < (fabric.has_pods() ? metrics::kPortTierCount : metrics::kLeafPortTierCount); ++tier) {
     const metrics::PortTotals ports = results.sum_ports(static_cast<metrics::PortTier>(tier));
     tiers[kTierNames.at(tier)] = {{"trimmed", ports.trimmed_packets},
                                   {"dropped", ports.dropped_data_packets},
@@ -207,7 +209,7 @@ Json make_totals_json(const RunSummary& summary) {
       {"job_ns", make_time_json(summary.status == RunStatus::kFinished ? results.compute_job_time()
                                                                        : kNever)},
       {"packets", make_packets(results)},
-      {"tiers", make_tiers(results)},
+      {"tiers", make_tiers(summary.scenario.fabric, summary.results)},
       {"loss_repair_ns", make_percentiles(results.totals.loss_repair_times)},
       {"paths", make_paths(results.totals)},
       {"connections", connection_count},

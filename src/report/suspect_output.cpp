@@ -46,15 +46,16 @@ std::string describe_candidates(const Suspect& suspect) {
 
 }  // namespace
 
-std::string format_suspects_csv(std::span<const Suspect> suspects) {
+std::string format_suspects_csv(const FabricConfig& fabric, std::span<const Suspect> suspects) {
   std::string text =
       "target,plane,leaf,spine,nic,symptom,first_seen_ns,data_packets,lost_packets,loss_rate,"
-      "late_packets,excess_delay_ns,port_events,observers,group,candidates,host,status\n";
+      "late_packets,excess_delay_ns,port_events,observers,group,candidates,host,status";
+  text += fabric.has_pods() ? ",pod\n" : "\n";
   for (std::size_t group = 0; group < suspects.size(); ++group) {
     const Suspect& suspect = suspects[group];
     for (const Component& component : suspect.candidates) {
       text += fmt::format(
-          "{},{},{},{},{},{},{},{},{:.0f},{},{:.0f},{},{:.0f},{},{},{},{},{}\n",
+          "{},{},{},{},{},{},{},{},{:.0f},{},{:.0f},{},{:.0f},{},{},{},{},{}",
           get_enum_name(component.target), format_coordinate(component.plane),
           format_coordinate(component.leaf), format_coordinate(component.spine),
           format_coordinate(component.nic), get_symptom_name(suspect.symptom),
@@ -66,6 +67,7 @@ std::string format_suspects_csv(std::span<const Suspect> suspects) {
           suspect.late_packets > 0 ? fmt::format("{:.0f}", suspect.excess_delay_ns) : "",
           suspect.port_events, suspect.observer_count, group, suspect.candidates.size(),
           format_coordinate(component.host), get_status_name(suspect));
+      text += fabric.has_pods() ? "," + format_coordinate(component.pod) + "\n" : "\n";
     }
   }
   return text;

@@ -9,7 +9,8 @@
 namespace spray::report {
 
 // The contents of suspects.csv.
-std::string format_suspects_csv(std::span<const suspects::Suspect> suspects);
+std::string format_suspects_csv(const FabricConfig& fabric,
+                                std::span<const suspects::Suspect> suspects);
 
 // The worst suspects, for the report.
 Json make_suspects_json(std::span<const suspects::Suspect> suspects);

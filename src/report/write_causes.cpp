@@ -32,8 +32,7 @@ class CauseFinder {
       : summary_(&summary),
         write_(write),
         record_(write.record),
-        is_local_(summary.topology.get_location(record_.source).leaf ==
-                  summary.topology.get_location(record_.destination).leaf) {}
+        distance_(summary.topology.get_distance(record_.source, record_.destination)) {}
 
   [[nodiscard]] WriteCause find_cause() const {
     const metrics::WriteLosses& losses = write_.losses;
@@ -91,8 +90,8 @@ class CauseFinder {
   }
 
   [[nodiscard]] Picoseconds get_round_trip() const {
-    return metrics::get_data_latency(summary_->scenario, is_local_) +
-           metrics::get_ack_latency(summary_->scenario, is_local_);
+    return metrics::get_data_latency(summary_->scenario, distance_) +
+           metrics::get_ack_latency(summary_->scenario, distance_);
   }
 
   [[nodiscard]] Picoseconds compute_own_time() const {
@@ -146,7 +145,7 @@ class CauseFinder {
     };
     add_resource(ResourceKind::kNicOutbound, record_.source);
     add_resource(ResourceKind::kNicInbound, record_.destination);
-    if (!is_local_) {
+    if (distance_ != Distance::kLeaf) {
       add_resource(ResourceKind::kLeafUplinks, record_.source);
       add_resource(ResourceKind::kLeafDownlinks, record_.destination);
     }
@@ -215,7 +214,7 @@ class CauseFinder {
   const RunSummary* summary_;
   metrics::SlowWrite write_;
   WriteRecord record_;
-  bool is_local_;
+  Distance distance_;
 };
 
 }  // namespace

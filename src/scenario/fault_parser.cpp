@@ -26,7 +26,29 @@ template <typename... Keys>
 constexpr auto make_fault_keys(Keys... keys) {
   return make_names("target", "kind", "plane", "leaf", "spine", "nic", "host", "at", "direction",
                     "silent", "period", "down_time", "probability", "rate", "extra_delay", "name",
-                    "index", "lanes", "notice", keys...);
+                    "index", "lanes", "pod", "core", "notice", keys...);
+}
+
+// Of the links of `target`, in bits per second.
+std::uint64_t get_max_rate(FaultTarget target, const FabricConfig& fabric) {
+  const std::uint64_t nic_rate = fabric.link_rate.get_bits_per_second();
+  const std::uint64_t uplink_rate = fabric.get_rate(LinkTier::kUplink).get_bits_per_second();
+  const std::uint64_t core_rate = fabric.get_rate(LinkTier::kCore).get_bits_per_second();
+  switch (target) {
+    case FaultTarget::kFabricLink:
+      return uplink_rate;
+    case FaultTarget::kLeaf:
+      return std::max(nic_rate, uplink_rate);
+    case FaultTarget::kSpine:
+      return std::max(uplink_rate, core_rate);
+    case FaultTarget::kPlane:
+      return std::max({nic_rate, uplink_rate, core_rate});
+    case FaultTarget::kCoreLink:
+    case FaultTarget::kCore:
+      return core_rate;
+    default:
+      return nic_rate;
+  }
 }
 
 void parse_kind_parameters(const TableReader& table, const FabricConfig& fabric, Fault& fault) {
@@ -50,7 +72,7 @@ void parse_kind_parameters(const TableReader& table, const FabricConfig& fabric,
     fault.probability = value->read_number(0.0, 1.0);
   }
   if (const auto value = find_parameter("rate", fault.kind == FaultKind::kDegrade)) {
-    fault.bits_per_second = value->read_rate(kMinLinkRate, fabric.link_rate.get_bits_per_second());
+    fault.bits_per_second = value->read_rate(kMinLinkRate, get_max_rate(fault.target, fabric));
   }
   if (fault.kind == FaultKind::kDuplicate ||
       find_parameter("extra_delay", fault.kind == FaultKind::kDelay)) {
@@ -59,6 +81,10 @@ void parse_kind_parameters(const TableReader& table, const FabricConfig& fabric,
   if (fault.kind == FaultKind::kDrain || find_parameter("notice", false)) {
     if (fault.target == FaultTarget::kNic) {
       table.throw_error("kind", "does not apply to target nic, which has no other route");
+    }
+    if (fault.is_in_core_tier() || fault.has_pod) {
+      table.throw_error("kind",
+                        "with several pods, does not apply to spines, cores and core links");
     }
     fault.kind = FaultKind::kDown;
     fault.notice = 1s;
@@ -70,6 +96,8 @@ void parse_kind_parameters(const TableReader& table, const FabricConfig& fabric,
 Fault parse_common_keys(const TableReader& table, const FabricConfig& fabric, FaultTarget target) {
   Fault fault;
   fault.target = target;
+  fault.has_pod =
+      fabric.has_pods() && (target == FaultTarget::kSpine || target == FaultTarget::kCoreLink);
   fault.kind = table.require_value("kind").read_enum<FaultKind>();
   const bool is_host_kind = fault.kind == FaultKind::kCrash || fault.kind == FaultKind::kPause;
   if (is_host_kind != (fault.target == FaultTarget::kHost)) {
@@ -78,7 +106,8 @@ Fault parse_common_keys(const TableReader& table, const FabricConfig& fabric, Fa
   }
   table.read_enum("direction", fault.direction);
   if (fault.direction != FaultDirection::kBoth && !has_direction(fault.target)) {
-    table.throw_error("direction", "applies only to targets fabric-link, nic-link and nic");
+    table.throw_error("direction",
+                      "applies only to targets fabric-link, nic-link and nic, and to core-link");
   }
   table.read_boolean("silent", fault.is_silent);
   table.read_duration("at", fault.start, 0ns, kMaxRunTime);

@@ -39,8 +39,11 @@ inline constexpr auto kEnumNames<TrafficPattern> = make_names("all-to-all", "rin
 template <>
 inline constexpr auto kEnumNames<HostPlacement> = make_names("contiguous", "strided", "random");
 template <>
+inline constexpr auto kEnumNames<TrafficScope> = make_names("fabric", "pod");
+template <>
 inline constexpr auto kEnumNames<FaultTarget> = make_names("fabric-link", "nic-link", "nic", "leaf",
-                                                           "spine", "plane", "host");
+                                                           "spine", "plane", "host", "core-link",
+                                                           "core");
 template <>
 inline constexpr auto kEnumNames<FaultKind> = make_names("down", "flap", "drop", "corrupt",
                                                          "duplicate", "degrade", "delay", "crash",

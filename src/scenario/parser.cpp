@@ -66,11 +66,50 @@ void parse_queues(const TableReader& table, std::uint32_t mtu, FabricConfig& con
   table.read_boolean("trimming", config.trimming);
 }
 
+// Unset if it equals `lower_rate`, its default.
+std::optional<LinkRate> parse_tier_rate(const TableReader& table, std::string_view key,
+                                        LinkRate lower_rate) {
+  const auto value = table.find_value(key);
+  const LinkRate rate = value ? LinkRate{value->read_rate(kMinLinkRate, kMaxLinkRate)} : lower_rate;
+  return rate == lower_rate ? std::nullopt : std::optional(rate);
+}
+
+// With one pod the keys of the cores have no effect, so that a sweep can include that case.
+void parse_pods(const TableReader& table, FabricConfig& config) {
+  table.read_integer("pods", config.pod_count, 1, kMaxCorePortCount);
+  FabricConfig cores = config;
+  table.read_integer("cores", cores.core_count, config.has_pods() ? 1 : 0, kMaxCorePortCount);
+  cores.core_link_rate =
+      parse_tier_rate(table, "core_link_rate", config.get_rate(LinkTier::kUplink));
+  Picoseconds delay = config.link_delay;
+  table.read_duration("core_link_delay", delay, 1ns, kMaxHopDelay);
+  cores.core_link_delay = delay == config.link_delay ? std::nullopt : std::optional(delay);
+  if (!config.has_pods()) {
+    return;
+  }
+  if (config.host_count % config.pod_count != 0) {
+    table.throw_error("pods", fmt::format("must divide hosts = {}", config.host_count));
+  }
+  if (cores.core_count == 0) {
+    table.throw_error("pods", R"(requires "cores", the core switches for each plane and spine)");
+  }
+  const std::uint32_t leaf_count = Topology(config).get_leaf_count();
+  const std::uint32_t max_core_count =
+      kMaxCorePortCount / config.pod_count / ((config.spine_count + leaf_count - 1) / leaf_count);
+  if (cores.core_count > max_core_count) {
+    table.throw_error(
+        "cores", fmt::format("at most {} with {} pods, {} leaves and {} spines", max_core_count,
+                             config.pod_count, leaf_count, config.spine_count));
+  }
+  config = cores;
+}
+
 FabricConfig parse_fabric(const ValueReader& value, std::uint32_t mtu) {
   const TableReader table(
       value, make_names("hosts", "nics_per_host", "planes", "nic_ports", "cabling", "nics_per_leaf",
                         "spines", "link_rate", "link_delay", "switch_latency", "port_buffer",
-                        "control_buffer", "ecn", "trimming", "signal_delay"));
+                        "control_buffer", "ecn", "trimming", "signal_delay", "uplink_rate", "pods",
+                        "cores", "core_link_rate", "core_link_delay"));
   FabricConfig config;
   parse_topology(table, config);
   if (const auto rate = table.find_value("link_rate")) {
@@ -80,6 +119,8 @@ FabricConfig parse_fabric(const ValueReader& value, std::uint32_t mtu) {
   table.read_duration("switch_latency", config.switch_latency, 0ns, kMaxHopDelay);
   table.read_duration("signal_delay", config.signal_delay, 0ns, kMaxDelay);
   parse_queues(table, mtu, config);
+  config.uplink_rate = parse_tier_rate(table, "uplink_rate", config.link_rate);
+  parse_pods(table, config);
   return config;
 }
 

@@ -53,6 +53,7 @@ enum class TrafficPattern : std::uint8_t {
   kAllGather,
   kReduceScatter
 };
+enum class TrafficScope : std::uint8_t { kFabric, kPod };
 enum class HostPlacement : std::uint8_t { kContiguous, kStrided, kRandom };
 
 inline constexpr std::uint32_t kNoTrigger = UINT32_MAX;
@@ -91,6 +92,7 @@ struct TrafficBlock {
   HostSet hosts;
   std::uint32_t group_size = 0;  // 0: one group.
   HostPlacement placement = HostPlacement::kContiguous;
+  TrafficScope scope = TrafficScope::kFabric;  // What no group exceeds.
   std::uint32_t stride = 0;  // Between the hosts of a strided group; 0: the number of groups.
   bool is_reversed = false;  // A ring writes to the previous host.
   bool wraps = true;         // The last host of a ring writes to the first.
@@ -133,13 +135,24 @@ struct TrafficBlock {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(name, pattern, min_size, max_size, hosts, group_size, placement, stride, is_reversed,
-            wraps, skew, write_count, overlaps, round_count, start, jitter, predecessors, compute,
-            window, priority, step_interval, sender_count, receiver, trigger_count, listed_writes);
+    archive(name, pattern, min_size, max_size, hosts, group_size, placement, scope, stride,
+            is_reversed, wraps, skew, write_count, overlaps, round_count, start, jitter,
+            predecessors, compute, window, priority, step_interval, sender_count, receiver,
+            trigger_count, listed_writes);
   }
 };
 
-enum class FaultTarget : std::uint8_t { kFabricLink, kNicLink, kNic, kLeaf, kSpine, kPlane, kHost };
+enum class FaultTarget : std::uint8_t {
+  kFabricLink,
+  kNicLink,
+  kNic,
+  kLeaf,
+  kSpine,
+  kPlane,
+  kHost,
+  kCoreLink,
+  kCore
+};
 enum class FaultKind : std::uint8_t {
   kDown,
   kFlap,
@@ -173,10 +186,17 @@ struct Fault {
   std::uint64_t bits_per_second = 0;
   Picoseconds extra_delay{0};
   Picoseconds notice{0};  // Of a planned outage: the NICs are told this long before `start`.
+  std::uint32_t pod = 0;
+  std::uint32_t core = 0;
+  bool has_pod = false;  // `pod` applies to the target, and the fabric has several.
 
   // The kind as scenario files and reports spell it.
   [[nodiscard]] FaultKind get_named_kind() const {
     return notice.count() != 0 ? FaultKind::kDrain : kind;
+  }
+
+  [[nodiscard]] bool is_in_core_tier() const {
+    return target == FaultTarget::kCoreLink || target == FaultTarget::kCore;
   }
 
   bool operator==(const Fault&) const = default;

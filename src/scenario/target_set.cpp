@@ -25,7 +25,12 @@ TargetSet::TargetSet(const TableReader& table, const Topology& topology)
     }
   };
   const FabricConfig& fabric = topology.get_config();
+  if (Fault{.target = target_}.is_in_core_tier() && !fabric.has_pods()) {
+    table.throw_error("target", "requires fabric.pods of 2 or more");
+  }
   Fault counts;
+  counts.pod = fabric.pod_count;
+  counts.core = fabric.core_count;
   counts.nic = fabric.get_nic_count();
   counts.plane = fabric.plane_count;
   counts.leaf = topology.get_leaf_count();

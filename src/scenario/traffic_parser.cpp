@@ -22,7 +22,7 @@ using enum TrafficPattern;
 constexpr auto kTrafficKeys = make_names(
     "pattern", "size", "hosts", "group_size", "placement", "skew", "writes", "overlap", "rounds",
     "start", "jitter", "senders", "receiver", "file", "format", "start_unit", "name", "after",
-    "compute", "window", "priority", "stride", "reverse", "wrap", "every");
+    "compute", "window", "priority", "stride", "reverse", "wrap", "scope", "every");
 
 HostSet parse_hosts(const TableReader& table, const FabricConfig& fabric) {
   const std::uint32_t last_host = fabric.host_count - 1;
@@ -77,6 +77,7 @@ void check_applicable_keys(const TableReader& table, const FabricConfig& fabric,
   const bool has_repetitions = pattern != kList && !block.is_collective();
   require("group_size", has_groups || block.group_size == defaults.group_size);
   require("placement", has_groups || block.placement == defaults.placement);
+  require("scope", has_groups || block.scope == defaults.scope);
   require("reverse", block.is_ring() || !block.is_reversed);
   require("wrap", pattern == kRing || block.wraps);
   if (!block.wraps && block.round_count > 1 && pattern == kRing) {
@@ -96,6 +97,27 @@ void check_applicable_keys(const TableReader& table, const FabricConfig& fabric,
   require("start_unit", pattern == kList);
   if (block.stride != 0 && block.placement != HostPlacement::kStrided) {
     table.throw_error("stride", "applies only to placement strided");
+  }
+}
+
+// Makes the block's groups fit its hosts in each pod.
+void limit_groups_to_pods(const TableReader& table, const FabricConfig& fabric,
+                          TrafficBlock& block) {
+  std::map<std::uint32_t, std::uint32_t> host_counts;  // By pod.
+  for (const std::uint32_t host : block.hosts.list_hosts()) {
+    ++host_counts[host / (fabric.host_count / fabric.pod_count)];
+  }
+  const std::uint32_t last_pod = host_counts.rbegin()->first;
+  const std::uint32_t first_count = host_counts.begin()->second;
+  if (host_counts.size() > 1 && (block.group_size == 0 || block.group_size > first_count)) {
+    block.group_size = first_count;
+  }
+  for (const auto& [pod, count] : host_counts) {
+    if (pod != last_pod && count % block.group_size != 0) {
+      table.throw_error("scope", fmt::format("the {} hosts in pod {} are no multiple of "
+                                             "group_size = {}",
+                                             count, pod, block.group_size));
+    }
   }
 }
 
@@ -202,7 +224,11 @@ TrafficBlock parse_traffic_block(const TableReader& table, const Topology& topol
   table.read_integer("every", block.step_interval, 1, kMaxRepeatCount);
   table.read_integer("senders", block.sender_count, 1, kMaxNicCount);
   table.read_integer("receiver", block.receiver, 0, fabric.get_nic_count() - 1);
+  table.read_enum("scope", block.scope);
   check_applicable_keys(table, fabric, block);
+  if (block.scope == TrafficScope::kPod) {
+    limit_groups_to_pods(table, fabric, block);
+  }
 
   if (block.pattern == kList) {
     load_list_file(table, topology, directory, block);

@@ -82,6 +82,18 @@ void write_fabric(TomlWriter& writer, const FabricConfig& fabric) {
   writer.write_literal("ecn", fmt::format("[{}, {}]", fabric.ecn_min_share, fabric.ecn_max_share));
   writer.write_literal("trimming", fabric.trimming);
   writer.write_duration("signal_delay", fabric.signal_delay);
+  // The text identifies a stored run, and earlier releases lack these keys.
+  if (fabric.uplink_rate || fabric.has_pods()) {
+    writer.write_string("uplink_rate",
+                        format_rate(fabric.get_rate(LinkTier::kUplink).get_bits_per_second()));
+  }
+  if (fabric.has_pods()) {
+    writer.write_literal("pods", fabric.pod_count);
+    writer.write_literal("cores", fabric.core_count);
+    writer.write_string("core_link_rate",
+                        format_rate(fabric.get_rate(LinkTier::kCore).get_bits_per_second()));
+    writer.write_duration("core_link_delay", fabric.get_delay(LinkTier::kCore));
+  }
 }
 
 // Omits ideal hardware, so that the text, which identifies a stored run, equals that of the
@@ -158,6 +170,9 @@ void write_generated_pattern(TomlWriter& writer, const TrafficBlock& block) {
 // Omits the defaults, so that the text, which identifies a stored run, equals that of the releases
 // without these keys.
 void write_optional_keys(TomlWriter& writer, const Scenario& scenario, const TrafficBlock& block) {
+  if (block.scope != TrafficScope::kFabric) {
+    writer.write_enum("scope", block.scope);
+  }
   if (block.stride != 0) {
     writer.write_literal("stride", block.stride);
   }
@@ -215,7 +230,7 @@ void write_fault(TomlWriter& writer, const Fault& fault) {
   writer.write_enum("target", fault.target);
   writer.write_enum("kind", fault.get_named_kind());
   for (const FaultCoordinate& coordinate : kFaultCoordinates) {
-    if (coordinate.applies_to(fault.target)) {
+    if (coordinate.is_named_in(fault)) {
       writer.write_literal(coordinate.key, fault.*coordinate.member);
     }
   }
@@ -354,7 +369,7 @@ std::vector<std::string> list_saved_scenario_files(std::string_view text) {
 std::string describe_fault(const Fault& fault) {
   std::vector<std::string> details;
   for (const FaultCoordinate& coordinate : kFaultCoordinates) {
-    if (coordinate.applies_to(fault.target)) {
+    if (coordinate.is_named_in(fault)) {
       details.push_back(fmt::format("{} {}", coordinate.key, fault.*coordinate.member));
     }
   }

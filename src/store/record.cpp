@@ -21,7 +21,7 @@ static_assert(static_cast<int>(FaultDirection::kDown) == 2);
 template <typename Visitor>
 void visit_fault(Fault& fault, Visitor visit) {
   auto& [target, kind, direction, is_silent, plane, leaf, spine, nic, host, start, end, period,
-         down_time, probability, bits_per_second, extra_delay, notice] = fault;
+         down_time, probability, bits_per_second, extra_delay, notice, pod, core, has_pod] = fault;
   visit("target", target);
   visit("kind", kind);
   visit("direction", direction);
@@ -39,6 +39,9 @@ void visit_fault(Fault& fault, Visitor visit) {
   visit("bits_per_second", bits_per_second);
   visit("extra_delay_ps", extra_delay);
   visit("notice_ps", notice);
+  visit("pod", pod);
+  visit("core", core);
+  visit("has_pod", has_pod);
 }
 
 // The members that JSON represents as they are.

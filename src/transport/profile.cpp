@@ -40,19 +40,26 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   const std::uint32_t packet_size = config.mtu + kHeaderSize;
   const std::uint32_t buffer_size = std::max(fabric.port_buffer_size, packet_size);
   has_scarce_control_buffer = fabric.control_buffer_size < packet_size;
-  drain_time = packet_time * (buffer_size / packet_size) +
-               packet_time * (buffer_size % packet_size) / packet_size;
-  round_trip = fabric.get_unloaded_round_trip() + 4 * (packet_time + header_time);
-  local_round_trip =
-      4 * fabric.link_delay + 2 * fabric.switch_latency + 2 * (packet_time + header_time);
+  const Picoseconds max_packet_time =
+      fabric.get_min_rate().compute_serialization_delay(packet_size);
+  drain_time = max_packet_time * (buffer_size / packet_size) +
+               max_packet_time * (buffer_size % packet_size) / packet_size;
+  const auto compute_round_trip = [&](Distance distance) {
+    return fabric.get_unloaded_round_trip(distance) +
+           fabric.sum_serialization_delays(distance, packet_size) +
+           fabric.sum_serialization_delays(distance, kHeaderSize);
+  };
+  round_trip = compute_round_trip(fabric.get_max_distance());
+  local_round_trip = compute_round_trip(Distance::kLeaf);
 
   // Members leave their ports up to a packet time apart, and the last one may be short.
-  ack_delay = std::max(std::min(round_trip, drain_time) / 5, 4 * packet_time);
+  ack_delay = std::max(std::min(round_trip, drain_time) / 5, 4 * max_packet_time);
   max_extra_ack_delay = drain_time;
   arrival_offset_shift = static_cast<std::uint32_t>(
       std::bit_width(static_cast<std::uint64_t>((ack_delay + max_extra_ack_delay).count()) >> 8));
   reorder_margin = 2 * ack_delay;
-  loss_deadline = round_trip + 3 * drain_time + ack_delay + 4 * packet_time;
+  loss_deadline =
+      round_trip + (fabric.has_pods() ? 5 : 3) * drain_time + ack_delay + 4 * max_packet_time;
   // Unless trimmed headers arrive, other senders can lock a connection out of a full queue until
   // they finish.
   if (!has_trimming || has_scarce_control_buffer) {
@@ -72,8 +79,9 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   nic_count = fabric.get_nic_count();
   sends_parity = config.tail_parity && grants_rates && paths.retires_planes;
 
-  if (grants_rates && fabric.spine_count < fabric.nics_per_leaf) {
-    slot_time = packet_time * fabric.nics_per_leaf / fabric.spine_count;
+  if (grants_rates && fabric.has_oversubscribed_leaves()) {
+    slot_time = fabric.get_rate(LinkTier::kUplink).compute_serialization_delay(packet_size) *
+                fabric.nics_per_leaf / fabric.spine_count;
     paces_uplinks = true;
 
     // The reports take at most 1/200 of the arbiter's ports.

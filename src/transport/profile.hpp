@@ -88,7 +88,7 @@ struct Profile {
   Picoseconds header_time{};       // Serialization of a control packet.
   Picoseconds send_ahead_time{};   // Port backlog up to which more data is handed over.
   Picoseconds drain_time{};        // Of one full data queue.
-  Picoseconds round_trip{};        // Of a full packet and its ACK between leaves, with no queueing.
+  Picoseconds round_trip{};        // Of a full packet and its ACK on the longest route, unqueued.
   Picoseconds local_round_trip{};  // The same inside a leaf.
 
   // Loss detection.

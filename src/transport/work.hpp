@@ -86,6 +86,7 @@ struct PathEvent {
   enum class Scope : std::uint8_t {
     kFabricLink,  // Between `spine` and leaf `node` in `plane`.
     kNicLink,     // The port of NIC `node` in `plane`.
+    kCoreLink,    // No endpoint names one: see metrics::make_core_link.
   };
   Picoseconds time;
   std::uint32_t node;

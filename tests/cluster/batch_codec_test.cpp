@@ -23,7 +23,8 @@ Bytes dump_batch(const engine::Batch& batch) {
 TEST(BatchCodecTest, RestoresEveryBatchOfRandomScenarios) {
   std::size_t attachment_count = 0;
   std::size_t loss_notice_count = 0;
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+  for (std::uint64_t index = 1; index <= 55; ++index) {
+    const std::uint64_t seed = index + (index > 40 ? fuzz::kFirstTieredSeed : 0);
     const engine::Model model(fuzz::generate_scenario(seed));
     BatchEncoder encoder;
     BatchDecoder decoder(model);

@@ -78,6 +78,8 @@ TEST_P(WorkerDigestTest, OneTwoAndFiveWorkersGiveTheResultsOfOneProcess) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, WorkerDigestTest, ::testing::Range<std::uint64_t>(1, 25));
+INSTANTIATE_TEST_SUITE_P(Pods, WorkerDigestTest,
+                         ::testing::Range(fuzz::kFirstTieredSeed, fuzz::kFirstTieredSeed + 6));
 
 }  // namespace
 }  // namespace spray::cluster

@@ -34,6 +34,27 @@ TEST(ClosedFormTest, OnePacketInsideLeafCrossesTwoLinksAndOneSwitch) {
   EXPECT_EQ(write.completion_time, write.placement_time + 2us + 50ns + 2 * 64 * kByteTime);
 }
 
+TEST(ClosedFormTest, UplinksHaveTheirOwnRate) {
+  const WriteRecord write =
+      run_single_write(make_single_write(5, 1000, {"fabric.uplink_rate=25Gbps"}));
+  EXPECT_EQ(write.placement_time, 4us + (2 + 2 * 4) * (1000 + 64) * kByteTime);
+  EXPECT_EQ(write.completion_time, write.placement_time + 4us + (2 + 2 * 4) * 64 * kByteTime);
+}
+
+TEST(ClosedFormTest, OnePacketBetweenPodsCrossesSixLinksAndFiveSwitches) {
+  for (const Picoseconds delay : {Picoseconds{10ns}, Picoseconds{1us}, Picoseconds{250us}}) {
+    const WriteRecord write = run_single_write(
+        make_single_write(5, 1000,
+                          {"fabric.pods=2", "fabric.cores=3", "fabric.switch_latency=50ns",
+                           "fabric.uplink_rate=50Gbps", "fabric.core_link_rate=25Gbps",
+                           "fabric.core_link_delay=" + std::to_string(delay / 1ns) + "ns"}));
+    const Picoseconds propagation = 4us + 2 * delay + 5 * 50ns;
+    const Picoseconds byte_time = 2 * (1 + 2 + 4) * kByteTime;
+    EXPECT_EQ(write.placement_time, propagation + (1000 + 64) * byte_time);
+    EXPECT_EQ(write.completion_time, write.placement_time + propagation + 64 * byte_time);
+  }
+}
+
 TEST(ClosedFormTest, DelayAndDegradeFaultsAddTheirTimes) {
   const WriteRecord write = run_single_write(make_single_write(5, 1000, {}, R"(fault = [
     { target = "nic", nic = 0, kind = "degrade", rate = "25Gbps", direction = "up" },

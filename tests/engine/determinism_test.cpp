@@ -75,6 +75,23 @@ TEST(DeterminismTest, MatchesOracleOnRandomScenarios) {
   check_random_scenarios(0, 150, expect_oracle_results);
 }
 
+TEST(DeterminismTest, MatchesOracleOnRandomPodFabrics) {
+  check_random_scenarios(fuzz::kFirstTieredSeed, 100, expect_oracle_results);
+}
+
+// The core links are shorter than a window, as long, and several lookaheads long.
+TEST(DeterminismTest, MatchesOracleWithCongestedCores) {
+  for (const char* assignment :
+       {"fabric.core_link_delay=300ns", "fabric.core_link_delay=2us", "fabric.core_link_delay=40us",
+        "transport.path_label=entropy", "fabric.spines=50"}) {
+    SCOPED_TRACE(assignment);
+    expect_oracle_results(make_congested_scenario(
+        {"fabric.hosts=64", "traffic.1.senders=60", "traffic.0.size=24KiB", "fabric.pods=4",
+         "fabric.cores=2", "fabric.core_link_rate=50Gbps", "fabric.uplink_rate=200Gbps",
+         "hardware.preset=typical", "fault.0.target=core-link", assignment}));
+  }
+}
+
 TEST(DeterminismTest, MatchesOracleWhereFaultsDestroyPacketsInTheLastWindow) {
   for (const std::uint64_t seed : {529, 1779, 2260}) {
     SCOPED_TRACE(seed);
@@ -155,6 +172,7 @@ TEST(DeterminismTest, ThreadCountDoesNotChangeResults) {
   };
   check(make_congested_scenario());
   check_random_scenarios(1'000'000, 60, check);
+  check_random_scenarios(fuzz::kFirstTieredSeed + 1000, 10, check);
 }
 
 TEST(DeterminismTest, VectorInstructionsDoNotChangeResults) {
@@ -182,6 +200,7 @@ TEST(DeterminismTest, VectorInstructionsDoNotChangeResults) {
                                    "fabric.port_buffer=512KiB"}));
   }
   check_random_scenarios(5'000'000, 100, check);
+  check_random_scenarios(fuzz::kFirstTieredSeed + 2000, 20, check);
 }
 
 TEST(DeterminismTest, PayloadModeDoesNotChangeResults) {
@@ -216,6 +235,7 @@ TEST(DeterminismTest, LeavesMoveBetweenPartitionsAtAnyRound) {
   };
   check(make_congested_scenario());
   check_random_scenarios(3'000'000, 100, check);
+  check_random_scenarios(fuzz::kFirstTieredSeed + 3000, 30, check);
 }
 
 TEST(DeterminismTest, SavingTheLeavesChangesNoResult) {
@@ -261,6 +281,7 @@ TEST(DeterminismTest, RestoredLeavesReportTheSameStatusInEveryRound) {
     traffic = [{ pattern = "ring", size = "256KiB" }]
     fault = [{ target = "plane", kind = "drop", probability = 0.2 }])"));
   check_random_scenarios(6'000'000, 30, check);
+  check_random_scenarios(fuzz::kFirstTieredSeed + 4000, 10, check);
 }
 
 TEST(DeterminismTest, DependentTrafficMatchesOracleOnThreadsAndPartitions) {
@@ -324,7 +345,7 @@ TEST(DeterminismTest, FailoverTestsSurviveMovesAndInjections) {
 }
 
 TEST(DeterminismTest, InjectedFaultsEqualScenarioFaults) {
-  check_random_scenarios(4'000'000, 100, [](Scenario scenario) {
+  const auto check = [](Scenario scenario) {
     std::vector<Fault> pending_faults;
     std::erase_if(scenario.faults, [&](const Fault& fault) {
       if (fault.target == FaultTarget::kHost) {
@@ -350,7 +371,9 @@ TEST(DeterminismTest, InjectedFaultsEqualScenarioFaults) {
     }
     EXPECT_FALSE(run.get_summary().is_stuck);
     EXPECT_EQ(run.get_summary().totals.digest, run_staged(run.get_model().scenario).totals.digest);
-  });
+  };
+  check_random_scenarios(4'000'000, 100, check);
+  check_random_scenarios(fuzz::kFirstTieredSeed + 5000, 20, check);
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ TEST(HardwareTest, EachCableHasOneDelayInBothDirections) {
          "seed=" + std::to_string(seed)});
     std::map<std::tuple<bool, std::uint32_t, std::uint32_t, std::uint32_t>, Picoseconds> cables;
     for (const HopEvent& event : trace_packets(scenario, 0, 5)) {
-      const auto [hop, plane, leaf, peer] = event.link;
+      const auto [hop, plane, leaf, peer, pod, core] = event.link;
       const Picoseconds delay = event.arrival_time - event.end_time;
       ASSERT_EQ(cables.try_emplace({is_nic_hop(hop), plane, leaf, peer}, delay).first->second,
                 delay);

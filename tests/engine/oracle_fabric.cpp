@@ -68,14 +68,25 @@ void OracleFabric::schedule_arrival(const Link& link, WholePacket packet, Picose
   }
   const transport::PacketHeader& header = packet.stripe.header;
   Link next = get_nic_link(model_->topology, Hop::kLeafToNic, header.destination, link.plane);
-  if (link.hop == Hop::kLeafToSpine) {
-    next = {Hop::kSpineToLeaf, link.plane, next.leaf, link.peer};
+  const Topology& topology = model_->topology;
+  const std::uint32_t destination_pod = topology.get_pod(next.leaf);
+  if (link.hop == Hop::kLeafToSpine && link.pod != destination_pod) {
+    const std::uint32_t core =
+        model_->network.select_core(header, packet.label, link.plane, link.peer, link.pod, time);
+    next = fabric::make_core_link(topology, Hop::kSpineToCore, link.plane,
+                                  {link.peer, link.pod, core});
+  } else if (link.hop == Hop::kSpineToCore) {
+    next = fabric::make_core_link(topology, Hop::kCoreToSpine, link.plane,
+                                  {link.peer, destination_pod, link.core});
+  } else if (link.hop == Hop::kLeafToSpine || link.hop == Hop::kCoreToSpine) {
+    next = fabric::make_uplink(topology, Hop::kSpineToLeaf, link.plane, next.leaf, link.peer);
   } else if (next.leaf != link.leaf) {
-    next = {Hop::kLeafToSpine, link.plane, link.leaf,
-            model_->network.has_entropy_labels
-                ? model_->network.select_uplink(model_->network.hash_flow(header, packet.label),
-                                                link.leaf, link.plane, all_faults_, time)
-                : packet.label};
+    next = fabric::make_uplink(
+        topology, Hop::kLeafToSpine, link.plane, link.leaf,
+        model_->network.has_entropy_labels
+            ? model_->network.select_uplink(model_->network.hash_flow(header, packet.label),
+                                            link.leaf, link.plane, all_faults_, time)
+            : packet.label);
   }
   events_->push_event({time, EventKind::kPortArrival, next, packet});
 }
@@ -152,16 +163,27 @@ OracleFabric::CounterUpdate& OracleFabric::add_counter_update(const Link& link) 
 }
 
 Picoseconds OracleFabric::get_counter_horizon(Hop hop, Picoseconds end_time) const {
-  const Picoseconds delay = config_->link_delay;
-  return hop == Hop::kLeafToSpine   ? end_time + delay + config_->switch_latency
-         : hop == Hop::kSpineToLeaf ? end_time - 2 * delay
-                                    : end_time - delay;
+  const Picoseconds window = get_window_duration(*config_);
+  const Picoseconds hop_delay = config_->link_delay + config_->switch_latency;
+  const Picoseconds core_delay = config_->get_delay(LinkTier::kCore) + config_->switch_latency;
+  switch (hop) {
+    case Hop::kLeafToSpine:
+      return end_time + hop_delay;
+    case Hop::kLeafToNic:
+      return end_time - window / 2 + hop_delay;
+    case Hop::kCoreToSpine:
+      return end_time - window + 2 * hop_delay + std::min(core_delay, window);
+    default:
+      return end_time - window + 2 * hop_delay;
+  }
 }
 
 void OracleFabric::finish_counters(Picoseconds end_time, RunSummary& summary) {
-  while (events_->get_next_time() < get_counter_horizon(Hop::kLeafToSpine, end_time)) {
+  while (events_->get_next_time() <
+         end_time + 2 * (config_->link_delay + config_->switch_latency)) {
     const Event event = events_->pop_event();
-    if (event.link.hop == Hop::kLeafToSpine) {
+    if (event.kind <= EventKind::kDequeue &&
+        event.time < get_counter_horizon(event.link.hop, end_time)) {
       handle_port_event(event);
     }
   }

@@ -73,7 +73,7 @@ class OracleFabric {
   };
 
   Port& get_port(const fabric::Link& link) {
-    return ports_[{link.hop, link.plane, link.leaf, link.peer}];
+    return ports_[{link.hop, link.plane, link.leaf, link.peer, link.pod, link.core}];
   }
   CounterUpdate& add_counter_update(const fabric::Link& link);
   // The counters of a switch port cover its events before this time: docs/fabric-model.md.
@@ -88,7 +88,10 @@ class OracleFabric {
   const fabric::FaultSchedule* faults_;
   EventQueue* events_;
   fabric::FaultList all_faults_;
-  std::map<std::tuple<fabric::Hop, std::uint32_t, std::uint32_t, std::uint32_t>, Port> ports_;
+  std::map<std::tuple<fabric::Hop, std::uint32_t, std::uint32_t, std::uint32_t, std::uint32_t,
+                      std::uint32_t>,
+           Port>
+      ports_;
   std::vector<CounterUpdate> counter_updates_;
 };
 

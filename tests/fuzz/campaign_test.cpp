@@ -26,6 +26,12 @@ TEST(CampaignTest, SlowFindsNoViolation) {
   }
 }
 
+TEST(CampaignTest, SlowFindsNoViolationAcrossPods) {
+  for (std::uint64_t seed = kFirstTieredSeed; seed < kFirstTieredSeed + 150; ++seed) {
+    EXPECT_EQ(check_scenario(generate_scenario(seed)).violation, std::nullopt) << seed;
+  }
+}
+
 TEST(CampaignTest, ViolationKindIgnoresNumbersAndDetails) {
   EXPECT_EQ(get_violation_kind("step 12, NIC 3:\n  the write"), "step #, NIC #:");
 }

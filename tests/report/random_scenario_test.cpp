@@ -20,7 +20,8 @@ std::vector<std::string> run_scenario(const engine::Model& model, std::uint32_t 
 
 // The writer throws if a step beats its fault-free ideal time.
 TEST(RandomScenarioTest, TheIdealTimeHoldsAndTheFilesDoNotDependOnTheThreads) {
-  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+  for (std::uint64_t index = 1; index <= 90; ++index) {
+    const std::uint64_t seed = index + (index > 60 ? fuzz::kFirstTieredSeed : 0);
     SCOPED_TRACE(seed);
     const engine::Model model(fuzz::generate_scenario(seed));
     ASSERT_NO_THROW(ASSERT_TRUE(run_scenario(model, 1) == run_scenario(model, 2)));

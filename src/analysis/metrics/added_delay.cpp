@@ -20,7 +20,10 @@ bool covers_hop(const Fault& fault, const PathEnd& end, int hop) {
     case FaultTarget::kLeaf:
       return end.leaf == fault.leaf;
     case FaultTarget::kSpine:
-      return is_fabric_link;
+      return is_fabric_link && (!fault.has_pod || end.pod == fault.pod);
+    case FaultTarget::kCoreLink:
+    case FaultTarget::kCore:
+      return false;
     case FaultTarget::kFabricLink:
       return is_fabric_link && end.leaf == fault.leaf;
     default:

@@ -12,10 +12,12 @@ namespace spray::metrics {
 struct PathEnd {
   std::optional<std::uint32_t> leaf;
   std::optional<NicId> nic;
+  std::optional<std::uint32_t> pod;
 };
 
 inline PathEnd make_path_end(const Topology& topology, NicId nic) {
-  return {topology.get_location(nic).leaf, nic};
+  const std::uint32_t leaf = topology.get_location(nic).leaf;
+  return {leaf, nic, topology.get_pod(leaf)};
 }
 
 // These require a fault whose target is not a host.
@@ -26,6 +28,7 @@ inline bool is_on_one_spine(const Fault& fault) {
   return fault.target == FaultTarget::kSpine || fault.target == FaultTarget::kFabricLink;
 }
 // A path between leaves has the links 0 to kLastHop; one inside a leaf, the first and the last.
+// The core links between 1 and 2 are not counted.
 inline constexpr int kLastHop = 3;
 
 // The links, from `first_hop` on, that `fault` covers on a path through its plane and its spine.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "sim/fabric/fault_schedule.hpp"
@@ -31,6 +32,41 @@ struct LinkState {
 
 bool is_active(const Fault& fault, FaultDirection direction, Picoseconds time) {
   return reduces_capacity(fault, direction) && fabric::is_in_effect(fault, time);
+}
+
+// Of the links of `tier` above one leaf index or one pod. Each of `faults` covers some of them.
+PlaneCapacities compute_cut_capacities(const FabricConfig& fabric, LinkTier tier,
+                                       const FaultList& faults) {
+  const LinkRate rate = fabric.get_rate(tier);
+  const std::uint32_t spine_link_count = tier == LinkTier::kCore ? fabric.core_count : 1;
+  const auto covers_plane = [](const Fault* fault) {
+    return fault->target == FaultTarget::kPlane || fault->target == FaultTarget::kLeaf;
+  };
+  std::array<LinkState, kMaxPlaneCount> planes;
+  for (const Fault* fault : faults | std::views::filter(covers_plane)) {
+    planes[fault->plane].apply_fault(*fault, rate);
+  }
+  std::map<std::array<std::uint32_t, 3>, LinkState> links;  // By plane, spine and core.
+  for (const Fault* fault : faults | std::views::filter(std::not_fn(covers_plane))) {
+    const std::uint32_t count = fault->is_in_core_tier() ? 1 : spine_link_count;
+    for (std::uint32_t core = fault->core; core < fault->core + count; ++core) {
+      links.try_emplace({fault->plane, fault->spine, core}, planes[fault->plane])
+          .first->second.apply_fault(*fault, rate);
+    }
+  }
+
+  PlaneCapacities capacities{};
+  for (std::uint32_t plane = 0; plane < fabric.plane_count; ++plane) {
+    capacities[plane] = planes[plane].get_capacity() * fabric.spine_count * spine_link_count;
+  }
+  for (const auto& [link, state] : links) {
+    const double deficit = planes[link[0]].get_capacity() - state.get_capacity();
+    capacities[link[0]] = std::max(0.0, capacities[link[0]] - deficit);
+  }
+  for (double& capacity : capacities) {
+    capacity *= fabric.get_relative_rate(tier);
+  }
+  return capacities;
 }
 
 // The ports of `nic`, limited to its equal share of its leaf's fabric links.
@@ -116,34 +152,21 @@ PlaneCapacities compute_port_capacities(const Topology& topology, const FaultLis
 PlaneCapacities compute_leaf_capacities(const Topology& topology, const FaultList& faults,
                                         std::uint32_t leaf, FaultDirection direction,
                                         Picoseconds time) {
-  const FabricConfig& fabric = topology.get_config();
-  std::array<LinkState, kMaxPlaneCount> planes;
-  FaultList link_faults;
-  for (const Fault* fault : faults) {
-    if (!covers_fabric_links(*fault, leaf) || !is_active(*fault, direction, time)) {
-      continue;
-    }
-    if (fault->target == FaultTarget::kFabricLink || fault->target == FaultTarget::kSpine) {
-      link_faults.push_back(fault);
-    } else {
-      planes[fault->plane].apply_fault(*fault, fabric.link_rate);
-    }
-  }
-  std::map<std::pair<std::uint32_t, std::uint32_t>, LinkState> links;  // By plane and spine.
-  for (const Fault* fault : link_faults) {
-    links.try_emplace({fault->plane, fault->spine}, planes[fault->plane])
-        .first->second.apply_fault(*fault, fabric.link_rate);
-  }
+  FaultList cut_faults;
+  std::ranges::copy_if(faults, std::back_inserter(cut_faults), [&](const Fault* fault) {
+    return covers_fabric_links(*fault, topology, leaf) && is_active(*fault, direction, time);
+  });
+  return compute_cut_capacities(topology.get_config(), LinkTier::kUplink, cut_faults);
+}
 
-  PlaneCapacities capacities{};
-  for (std::uint32_t plane = 0; plane < fabric.plane_count; ++plane) {
-    capacities[plane] = planes[plane].get_capacity() * fabric.spine_count;
-  }
-  for (const auto& [link, state] : links) {
-    const double deficit = planes[link.first].get_capacity() - state.get_capacity();
-    capacities[link.first] = std::max(0.0, capacities[link.first] - deficit);
-  }
-  return capacities;
+PlaneCapacities compute_pod_capacities(const Topology& topology, const FaultList& faults,
+                                       std::uint32_t pod, FaultDirection direction,
+                                       Picoseconds time) {
+  FaultList cut_faults;
+  std::ranges::copy_if(faults, std::back_inserter(cut_faults), [&](const Fault* fault) {
+    return covers_core_links(*fault, pod) && is_active(*fault, direction, time);
+  });
+  return compute_cut_capacities(topology.get_config(), LinkTier::kCore, cut_faults);
 }
 
 PlaneCapacities compute_connection_capacities(const Topology& topology, const FaultList& faults,

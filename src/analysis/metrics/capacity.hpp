@@ -42,6 +42,11 @@ PlaneCapacities compute_leaf_capacities(const Topology& topology, const FaultLis
                                         std::uint32_t leaf, FaultDirection direction,
                                         Picoseconds time);
 
+// Of all the links between the spines of `pod` and the cores of each plane.
+PlaneCapacities compute_pod_capacities(const Topology& topology, const FaultList& faults,
+                                       std::uint32_t pod, FaultDirection direction,
+                                       Picoseconds time);
+
 // The least of the ports at both ends and, between leaves, of one NIC's equal share of each leaf's
 // fabric links.
 PlaneCapacities compute_connection_capacities(const Topology& topology, const FaultList& faults,

@@ -23,7 +23,9 @@ Picoseconds compute_fault_share(Picoseconds wait, const Fault& fault, const Scen
   }
   const double remaining_share =
       static_cast<double>(fault.bits_per_second) /
-      static_cast<double>(scenario.fabric.link_rate.get_bits_per_second());
+      static_cast<double>(
+          scenario.fabric.get_rate(is_on_one_spine(fault) ? LinkTier::kUplink : LinkTier::kNic)
+              .get_bits_per_second());
   return std::chrono::duration_cast<Picoseconds>(wait * std::max(0.0, 1 - remaining_share));
 }
 

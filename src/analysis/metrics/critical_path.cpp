@@ -105,7 +105,7 @@ class PathTracer {
   void add_transfer(const WriteEvent& event, Picoseconds release_time) {
     const PlannedWrite& write = event.write;
     PathTimes& times = path_.blocks.back().times;
-    const bool is_local = is_local_connection(*topology_, write.source, write.destination);
+    const Distance distance = topology_->get_distance(write.source, write.destination);
     const std::vector<Load> loads = find_loads(event, release_time);
     const auto compute_end_time = [&](std::span<const Load> bounded_loads, FaultList faults) {
       const StepFaults schedule{std::move(faults), Picoseconds{0}, event.get_time()};
@@ -113,13 +113,13 @@ class PathTracer {
       for (const Load& load : bounded_loads) {
         const EndTimes end =
             ResourceTimeline(*scenario_, *topology_, schedule, load.resource)
-                .compute_bound(Demand{release_time, load.wire_size, Picoseconds{0}, is_local});
+                .compute_bound(Demand{release_time, load.wire_size, Picoseconds{0}, distance});
         latest_time = std::max(latest_time, event.is_completion ? end.completion : end.delivery);
       }
       return latest_time;
     };
     const Picoseconds ack_latency =
-        event.is_completion ? get_ack_latency(*scenario_, is_local) : Picoseconds{0};
+        event.is_completion ? get_ack_latency(*scenario_, distance) : Picoseconds{0};
 
     Picoseconds remaining = event.get_time() - release_time;
     times.latency += take_duration(
@@ -132,7 +132,7 @@ class PathTracer {
     Picoseconds end_time = compute_end_time(loads, {});
     Picoseconds connection_end_time = compute_end_time(connection_load, {});
     times.wire += take_duration(
-        remaining, end_time - release_time - get_data_latency(*scenario_, is_local) - ack_latency);
+        remaining, end_time - release_time - get_data_latency(*scenario_, distance) - ack_latency);
 
     // Each fault is charged what it adds to the bound under the faults that started before it.
     FaultList faults;

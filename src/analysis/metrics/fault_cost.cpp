@@ -47,23 +47,9 @@ void divide_delay(const FaultList& faults,
   }
 }
 
-FaultList select_covering_faults(const Topology& topology, const StepFaults& schedule,
-                                 Resource resource) {
-  const bool is_ports =
-      resource.kind == ResourceKind::kNicOutbound || resource.kind == ResourceKind::kNicInbound;
-  FaultList faults;
-  std::ranges::copy_if(is_ports ? schedule.get_port_candidates(topology, resource.index)
-                                : schedule.get_fabric_candidates(resource.index),
-                       std::back_inserter(faults), [&](const Fault* fault) {
-                         return is_ports ? get_covered_ports(*fault, topology, resource.index) != 0
-                                         : covers_fabric_links(*fault, resource.index);
-                       });
-  return faults;
-}
-
 void record_fault_delays(const LeafContext& context, const StepFaults& schedule,
                          const ResourceLoad& load, FaultDelayTable& delays) {
-  const FaultList faults = select_covering_faults(*context.topology, schedule, load.resource);
+  const FaultList faults = schedule.select_covering_faults(*context.topology, load.resource);
   const auto get_delays = [&](const Fault& fault) -> FaultDelays& {
     return delays[static_cast<std::uint32_t>(&fault - context.scenario->faults.data())];
   };
@@ -107,7 +93,7 @@ ResourceLoadBuilder make_fault_delay_recorder(const LeafContext& context,
                                               const StepFaults& schedule, FaultDelayTable& delays) {
   return {fault_free_bounds,
           [context, &schedule](Resource resource) {
-            return !select_covering_faults(*context.topology, schedule, resource).empty();
+            return !schedule.select_covering_faults(*context.topology, resource).empty();
           },
           [context, &schedule, &delays](const ResourceLoad& load) {
             record_fault_delays(context, schedule, load, delays);

@@ -23,27 +23,46 @@ PlaneMask get_covered_ports(const Fault& fault, const Topology& topology, NicId 
   }
 }
 
-bool covers_fabric_links(const Fault& fault, std::uint32_t leaf) {
-  const bool has_leaf =
-      fault.target == FaultTarget::kFabricLink || fault.target == FaultTarget::kLeaf;
-  return has_leaf ? fault.leaf == leaf
-                  : fault.target == FaultTarget::kSpine || fault.target == FaultTarget::kPlane;
+bool covers_fabric_links(const Fault& fault, const Topology& topology, std::uint32_t leaf) {
+  switch (fault.target) {
+    case FaultTarget::kFabricLink:
+    case FaultTarget::kLeaf:
+      return fault.leaf == leaf;
+    case FaultTarget::kSpine:
+      return fault.pod == topology.get_pod(leaf);
+    default:
+      return fault.target == FaultTarget::kPlane;
+  }
 }
 
-bool covers_paths(const Fault& fault, const Topology& topology, NicId nic) {
+bool covers_core_links(const Fault& fault, std::uint32_t pod) {
+  return fault.has_pod ? fault.pod == pod
+                       : fault.target == FaultTarget::kCore || fault.target == FaultTarget::kPlane;
+}
+
+namespace {
+
+// Whether `fault` covers a link of the half of a route of `distance` that `nic` is on.
+bool covers_side(const Fault& fault, const Topology& topology, NicId nic, Distance distance) {
   const NicLocation& location = topology.get_location(nic);
   return get_covered_ports(fault, topology, nic) != 0 ||
-         (covers_fabric_links(fault, location.leaf) &&
-          ((location.plane_mask >> fault.plane) & 1) != 0);
+         (((location.plane_mask >> fault.plane) & 1) != 0 &&
+          ((distance >= Distance::kPod && covers_fabric_links(fault, topology, location.leaf)) ||
+           (distance == Distance::kFabric &&
+            covers_core_links(fault, topology.get_pod(location.leaf)))));
+}
+
+}  // namespace
+
+bool covers_paths(const Fault& fault, const Topology& topology, NicId nic) {
+  return covers_side(fault, topology, nic, topology.get_config().get_max_distance());
 }
 
 bool covers_connection(const Fault& fault, const Topology& topology, NicId source,
                        NicId destination) {
-  if (topology.get_location(source).leaf == topology.get_location(destination).leaf) {
-    return (get_covered_ports(fault, topology, source) |
-            get_covered_ports(fault, topology, destination)) != 0;
-  }
-  return covers_paths(fault, topology, source) || covers_paths(fault, topology, destination);
+  const Distance distance = topology.get_distance(source, destination);
+  return covers_side(fault, topology, source, distance) ||
+         covers_side(fault, topology, destination, distance);
 }
 
 std::optional<LinkId> get_lossy_link(const Fault& fault) {

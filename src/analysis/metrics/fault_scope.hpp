@@ -17,8 +17,11 @@ using FaultList = std::vector<const Fault*>;
 // The planes in which `fault` covers the link of `nic`.
 PlaneMask get_covered_ports(const Fault& fault, const Topology& topology, NicId nic);
 // Whether `fault` covers a link between leaf index `leaf` and a spine.
-bool covers_fabric_links(const Fault& fault, std::uint32_t leaf);
-// Whether `fault` covers a link of `nic`, or a fabric link of its leaf in one of its planes.
+bool covers_fabric_links(const Fault& fault, const Topology& topology, std::uint32_t leaf);
+// Whether `fault` covers a link between a spine of `pod` and a core.
+bool covers_core_links(const Fault& fault, std::uint32_t pod);
+// Whether `fault` covers a link of `nic`, or in one of its planes a fabric link of its leaf or a
+// core link of its pod.
 bool covers_paths(const Fault& fault, const Topology& topology, NicId nic);
 // Whether `fault` covers a link that packets between the two NICs can take.
 bool covers_connection(const Fault& fault, const Topology& topology, NicId source,

@@ -83,7 +83,7 @@ class LeafCalculator {
       const Demand& demand = demands_[index];
       transfers_.push_back(
           {demand, is_outgoing_ ? write.destination : write.source, write.outgoing_index});
-      if (!demand.is_local) {
+      if (demand.distance != Distance::kLeaf) {
         append_demand(block.fabric_demands, demand);
       }
       if (bounds_each_write) {
@@ -126,16 +126,15 @@ class LeafCalculator {
 
   // Call after the last NIC.
   void finish_leaf() {
-    const Resource links{is_outgoing_ ? ResourceKind::kLeafUplinks : ResourceKind::kLeafDownlinks,
-                         context_.leaf};
-    demands_.clear();
-    for (auto& [traffic_block, block] : blocks_) {
-      block.bound = select_bound(block.bound, compute_bound(links, block.fabric_demands));
-      demands_.insert(demands_.end(), block.fabric_demands.begin(), block.fabric_demands.end());
-    }
-    shared_bound_.merge(compute_bound(links, demands_));
-    if (load_builder_) {
-      load_builder_->add_resource(links, demands_);
+    add_cut_bounds(
+        {is_outgoing_ ? ResourceKind::kLeafUplinks : ResourceKind::kLeafDownlinks, context_.leaf});
+    // The two directions of a pod go to different leaf indices, which can run in parallel.
+    const std::uint32_t leaf_count = context_.topology->get_pod_leaf_count();
+    if (context_.scenario->fabric.has_pods() &&
+        context_.leaf % leaf_count == (is_outgoing_ ? 0 : leaf_count - 1)) {
+      const std::uint32_t pod = context_.topology->get_pod(context_.leaf);
+      list_pod_demands(pod);
+      add_cut_bounds({is_outgoing_ ? ResourceKind::kPodUplinks : ResourceKind::kPodDownlinks, pod});
     }
   }
 
@@ -176,7 +175,7 @@ class LeafCalculator {
   struct Block {
     Picoseconds start = kNever;
     IdealBound bound;
-    std::vector<Demand> fabric_demands;  // Of the writes that change leaf.
+    std::vector<Demand> fabric_demands;  // Of the writes that change leaf, or pod.
   };
 
   // Appends `demand`, or merges it into the last element if that has the same start.
@@ -185,6 +184,41 @@ class LeafCalculator {
       demands.back().merge(demand);
     } else {
       demands.push_back(demand);
+    }
+  }
+
+  // Bounds and clears the blocks' `fabric_demands`, which are those of `links`.
+  void add_cut_bounds(const Resource& links) {
+    demands_.clear();
+    for (auto& [traffic_block, block] : blocks_) {
+      block.bound = select_bound(block.bound, compute_bound(links, block.fabric_demands));
+      demands_.insert(demands_.end(), block.fabric_demands.begin(), block.fabric_demands.end());
+      block.fabric_demands.clear();
+    }
+    shared_bound_.merge(compute_bound(links, demands_));
+    if (load_builder_) {
+      load_builder_->add_resource(links, demands_);
+    }
+  }
+
+  // Sets the blocks' `fabric_demands` to those of the core links of `pod`.
+  void list_pod_demands(std::uint32_t pod) {
+    const FabricConfig& fabric = context_.scenario->fabric;
+    const std::uint32_t nic_count = fabric.get_nic_count() / fabric.pod_count;
+    std::vector<PlannedWrite> writes;
+    for (NicId nic = pod * nic_count; nic < (pod + 1) * nic_count; ++nic) {
+      for (const workload::TrafficPlan::Segment& segment : context_.plan->get_segments(nic)) {
+        if (context_.plan->get_config(segment.traffic_block).scope == TrafficScope::kPod) {
+          continue;
+        }
+        context_.plan->list_writes(bounds_->get_step(), segment, direction_, writes);
+        make_demands(*bounds_, direction_, writes, Picoseconds{0}, demands_);
+        for (const Demand& demand : demands_) {
+          if (demand.distance == Distance::kFabric) {
+            append_demand(blocks_[segment.traffic_block].fabric_demands, demand);
+          }
+        }
+      }
     }
   }
 
@@ -221,15 +255,17 @@ class LeafCalculator {
   [[nodiscard]] bool can_connection_exceed(NicId nic, std::span<Transfer> transfers,
                                            Picoseconds bound) const {
     const bool has_own_fault = bounds_->has_port_fault(nic);
+    const Distance max_distance = context_.scenario->fabric.get_max_distance();
     if (!has_own_fault &&
-        (!is_outgoing_ || std::ranges::none_of(transfers, [](const Transfer& transfer) {
-          return transfer.demand.is_local;
+        (!is_outgoing_ || std::ranges::all_of(transfers, [&](const Transfer& transfer) {
+          return transfer.demand.distance == max_distance;
         }))) {
       return false;
     }
     std::ranges::sort(transfers, {}, &Transfer::peer);
     // The largest connection at the latest start.
-    Demand limit{.start = Picoseconds{0}, .forwarding_delay = Picoseconds{0}};
+    Demand limit{
+        .start = Picoseconds{0}, .forwarding_delay = Picoseconds{0}, .distance = max_distance};
     std::uint64_t wire_size = 0;
     for (std::size_t index = 0; index < transfers.size(); ++index) {
       const Demand& demand = transfers[index].demand;
@@ -358,7 +394,9 @@ IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBound
       faulty.finish_nic(nic);
       fault_free.finish_nic(nic);
     }
-    fault_free.finish_leaf();
+    if (has_faults) {
+      fault_free.finish_leaf();
+    }
     measured.finish_leaf();
     faulty.finish_leaf();
     (has_faults ? fault_free : faulty).merge_step_bound(fault_free_bound);
@@ -410,8 +448,9 @@ std::vector<BusyPeriod> list_busy_periods(const LeafContext& context, const Step
     for (const workload::TrafficPlan::Segment& segment : context.plan->get_segments(member)) {
       context.plan->list_writes(interval.step, segment, direction, writes);
       make_demands(bounds, direction, writes, Picoseconds{0}, segment_demands);
-      std::ranges::copy_if(segment_demands, std::back_inserter(demands),
-                           [&](const Demand& demand) { return is_ports || !demand.is_local; });
+      std::ranges::copy_if(segment_demands, std::back_inserter(demands), [&](const Demand& demand) {
+        return is_ports || demand.distance != Distance::kLeaf;
+      });
     }
   }
   ResourceTimeline timeline = bounds.make_timeline({kind, is_ports ? nic : context.leaf});

@@ -76,7 +76,8 @@ struct IdealBounds {
 };
 
 // The largest bound among the resources of one leaf index: its NICs' ports, posts, connections and
-// dependency chains, and its uplinks and downlinks. The step's ideal time is the maximum over the
+// dependency chains, its uplinks and downlinks, and in a pod's first and last leaf index the pod's
+// core links. The step's ideal time is the maximum over the
 // leaves. `first_posts` affects only the bounds of the blocks.
 IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBounds& bounds,
                                const FirstPostTable& first_posts = {});

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 
+#include "base/topology.hpp"
 #include "transport/work.hpp"
 
 namespace spray::metrics {
@@ -26,6 +27,16 @@ constexpr LinkId make_fabric_link(std::uint32_t plane, std::uint32_t leaf, std::
 
 constexpr LinkId make_nic_link(std::uint32_t plane, NicId nic) {
   return {nic, 0, static_cast<std::uint8_t>(plane), LinkId::Scope::kNicLink};
+}
+
+// Its `node` has the pod and the core.
+constexpr LinkId make_core_link(std::uint32_t plane, const CoreLink& link) {
+  return {link.pod * kMaxCorePortCount + link.core, static_cast<std::uint16_t>(link.spine),
+          static_cast<std::uint8_t>(plane), LinkId::Scope::kCoreLink};
+}
+
+constexpr CoreLink get_core_link(const LinkId& link) {
+  return {link.spine, link.node / kMaxCorePortCount, link.node % kMaxCorePortCount};
 }
 
 }  // namespace spray::metrics

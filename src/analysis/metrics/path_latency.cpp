@@ -4,12 +4,12 @@
 
 namespace spray::metrics {
 
-Picoseconds compute_forwarding_delay(const Scenario& scenario, std::uint64_t size, bool is_local) {
+Picoseconds compute_forwarding_delay(const Scenario& scenario, std::uint64_t size,
+                                     Distance distance, LinkRate rate) {
   const auto last_payload_size =
       static_cast<std::uint32_t>(size == 0 ? 0 : (size - 1) % scenario.transport.mtu + 1);
-  const int switch_count = is_local ? 1 : 3;
-  return switch_count *
-         scenario.fabric.link_rate.compute_serialization_delay(last_payload_size + kHeaderSize);
+  return scenario.fabric.sum_serialization_delays(distance, last_payload_size + kHeaderSize) -
+         rate.compute_serialization_delay(last_payload_size + kHeaderSize);
 }
 
 Picoseconds compute_serialization_time(const Scenario& scenario, const Topology& topology,
@@ -22,7 +22,8 @@ Picoseconds compute_serialization_time(const Scenario& scenario, const Topology&
 
 Picoseconds compute_unloaded_delivery_time(const Scenario& scenario, const Topology& topology,
                                            NicId source, NicId destination, std::uint64_t size) {
-  const bool is_local = is_local_connection(topology, source, destination);
+  const Distance distance = topology.get_distance(source, destination);
+  const LinkRate rate = scenario.fabric.link_rate;
   const std::uint32_t mtu = scenario.transport.mtu;
   // A packet is not divided between planes, so the busiest port sends this many of the largest.
   const std::uint64_t port_count = std::popcount(topology.get_location(source).plane_mask);
@@ -30,22 +31,20 @@ Picoseconds compute_unloaded_delivery_time(const Scenario& scenario, const Topol
       std::max<std::uint64_t>(1, (size / mtu + port_count - 1) / port_count));
   const auto payload_size = static_cast<std::uint32_t>(std::min<std::uint64_t>(size, mtu));
   const Picoseconds largest_packet_time =
-      packet_count *
-          scenario.fabric.link_rate.compute_serialization_delay(payload_size + kHeaderSize) +
-      compute_forwarding_delay(scenario, payload_size, is_local);
+      packet_count * rate.compute_serialization_delay(payload_size + kHeaderSize) +
+      compute_forwarding_delay(scenario, payload_size, distance, rate);
   const Picoseconds last_byte_time = compute_serialization_time(scenario, topology, source, size) +
-                                     compute_forwarding_delay(scenario, size, is_local);
-  return std::max(largest_packet_time, last_byte_time) + get_data_latency(scenario, is_local);
+                                     compute_forwarding_delay(scenario, size, distance, rate);
+  return std::max(largest_packet_time, last_byte_time) + get_data_latency(scenario, distance);
 }
 
 Picoseconds compute_mean_round_trip(const Scenario& scenario, std::uint64_t size) {
-  constexpr int kLinkCount = 4;
   const auto payload_size =
       static_cast<std::uint32_t>(std::min<std::uint64_t>(size, scenario.transport.mtu));
   const HardwareConfig& hardware = scenario.hardware;
   return scenario.fabric.get_unloaded_round_trip() +
-         kLinkCount *
-             scenario.fabric.link_rate.compute_serialization_delay(payload_size + 2 * kHeaderSize) +
+         scenario.fabric.sum_serialization_delays(scenario.fabric.get_max_distance(),
+                                                  payload_size + 2 * kHeaderSize) +
          (3 * hardware.nic_latency.min + hardware.get_max_round_trip_delay()) / 2;
 }
 

@@ -14,35 +14,31 @@ constexpr std::uint64_t get_wire_size(std::uint64_t size, std::uint32_t mtu) {
   return size + kHeaderSize * std::max<std::uint64_t>(1, (size + mtu - 1) / mtu);
 }
 
-// Without serialization, between NICs on one leaf (`is_local`) or on two.
-inline Picoseconds get_round_trip(const FabricConfig& fabric, bool is_local) {
-  return is_local ? 4 * fabric.link_delay + 2 * fabric.switch_latency
-                  : fabric.get_unloaded_round_trip();
-}
-
 // From a post to a placement, without serialization: the fetch, the path and the reception.
-inline Picoseconds get_data_latency(const Scenario& scenario, bool is_local) {
-  return get_round_trip(scenario.fabric, is_local) / 2 + 2 * scenario.hardware.nic_latency.min;
+inline Picoseconds get_data_latency(const Scenario& scenario, Distance distance) {
+  return scenario.fabric.get_unloaded_round_trip(distance) / 2 +
+         2 * scenario.hardware.nic_latency.min;
 }
 
 // From a delivery to the sender's completion. An ACK is not fetched.
-inline Picoseconds get_ack_latency(const Scenario& scenario, bool is_local) {
-  return get_round_trip(scenario.fabric, is_local) / 2 + scenario.hardware.nic_latency.min;
+inline Picoseconds get_ack_latency(const Scenario& scenario, Distance distance) {
+  return scenario.fabric.get_unloaded_round_trip(distance) / 2 + scenario.hardware.nic_latency.min;
 }
 
-// Of a full packet on a healthy link.
+// Of a full packet on the slowest healthy link.
 inline Picoseconds get_packet_duration(const Scenario& scenario) {
-  return scenario.fabric.link_rate.compute_serialization_delay(scenario.transport.mtu +
-                                                               kHeaderSize);
+  return scenario.fabric.get_min_rate().compute_serialization_delay(scenario.transport.mtu +
+                                                                    kHeaderSize);
 }
 
 inline bool is_local_connection(const Topology& topology, NicId source, NicId destination) {
   return topology.get_location(source).leaf == topology.get_location(destination).leaf;
 }
 
-// The time that the switches take to store and forward the smallest packet of a write of `size`
-// payload bytes.
-Picoseconds compute_forwarding_delay(const Scenario& scenario, std::uint64_t size, bool is_local);
+// The time that all links of a route but one, whose rate is `rate`, take to serialize the smallest
+// packet of a write of `size` payload bytes.
+Picoseconds compute_forwarding_delay(const Scenario& scenario, std::uint64_t size,
+                                     Distance distance, LinkRate rate);
 
 // The time that the ports of `source` take to serialize a write of `size` payload bytes.
 Picoseconds compute_serialization_time(const Scenario& scenario, const Topology& topology,
@@ -52,7 +48,7 @@ Picoseconds compute_serialization_time(const Scenario& scenario, const Topology&
 Picoseconds compute_unloaded_delivery_time(const Scenario& scenario, const Topology& topology,
                                            NicId source, NicId destination, std::uint64_t size);
 
-// The mean round trip between two leaves of the largest packet of a write of `size` payload bytes
+// The mean round trip on the longest route of the largest packet of a write of `size` payload bytes
 // and its ACK, with store-and-forward and the hardware's delays.
 Picoseconds compute_mean_round_trip(const Scenario& scenario, std::uint64_t size);
 

@@ -18,9 +18,12 @@ std::pair<PathEnd, PathEnd> get_path_ends(const Topology& topology, const Resour
     case ResourceKind::kNicInbound:
       return {{}, make_path_end(topology, resource.index)};
     case ResourceKind::kLeafUplinks:
-      return {{resource.index, std::nullopt}, {}};
+      return {{resource.index, std::nullopt, topology.get_pod(resource.index)}, {}};
     case ResourceKind::kLeafDownlinks:
-      return {{}, {resource.index, std::nullopt}};
+      return {{}, {resource.index, std::nullopt, topology.get_pod(resource.index)}};
+    case ResourceKind::kPodUplinks:
+    case ResourceKind::kPodDownlinks:
+      return {};
     default:
       return {make_path_end(topology, resource.index),
               make_path_end(topology, resource.destination)};
@@ -82,16 +85,20 @@ ResourceTimeline::ResourceTimeline(const Scenario& scenario, const Topology& top
                        [](const Fault* fault) { return fault->kind == FaultKind::kDelay; });
 }
 
-int ResourceTimeline::get_hop() const {
+fabric::Hop ResourceTimeline::get_hop() const {
   switch (resource_.kind) {
     case ResourceKind::kLeafUplinks:
-      return 1;
+      return fabric::Hop::kLeafToSpine;
+    case ResourceKind::kPodUplinks:
+      return fabric::Hop::kSpineToCore;
+    case ResourceKind::kPodDownlinks:
+      return fabric::Hop::kCoreToSpine;
     case ResourceKind::kLeafDownlinks:
-      return 2;
+      return fabric::Hop::kSpineToLeaf;
     case ResourceKind::kNicInbound:
-      return kLastHop;
+      return fabric::Hop::kLeafToNic;
     default:
-      return 0;
+      return fabric::Hop::kNicToLeaf;
   }
 }
 
@@ -99,11 +106,15 @@ Picoseconds ResourceTimeline::compute_lead_time(const Demand& demand) const {
   if (faults_.get_faults().empty()) {
     return Picoseconds{0};  // It has no effect at a constant capacity.
   }
-  const int hop = get_hop();
-  const int switch_count = demand.is_local ? std::min(hop, 1) : hop;
-  return scenario_->hardware.nic_latency.min +
-         switch_count * (scenario_->fabric.link_delay + scenario_->fabric.switch_latency) +
-         demand.forwarding_delay * hop / kLastHop;
+  const FabricConfig& config = scenario_->fabric;
+  const std::span<const fabric::Hop> hops = fabric::list_hops(demand.distance);
+  const std::span earlier_hops(hops.begin(), std::ranges::find(hops, get_hop()));
+  Picoseconds time = scenario_->hardware.nic_latency.min +
+                     demand.forwarding_delay * std::ssize(earlier_hops) / (std::ssize(hops) - 1);
+  for (const fabric::Hop hop : earlier_hops) {
+    time += config.get_delay(fabric::get_tier(hop)) + config.switch_latency;
+  }
+  return time;
 }
 
 Picoseconds ResourceTimeline::carry_bytes(Picoseconds start, std::uint64_t wire_size,
@@ -166,9 +177,9 @@ EndTimes ResourceTimeline::add_latency(const Demand& demand, Picoseconds finish_
   if (finish_time == kNever) {
     return {kNever, kNever};
   }
-  const Picoseconds ack_latency = get_ack_latency(*scenario_, demand.is_local);
+  const Picoseconds ack_latency = get_ack_latency(*scenario_, demand.distance);
   Picoseconds delivery =
-      finish_time + demand.forwarding_delay + get_data_latency(*scenario_, demand.is_local);
+      finish_time + demand.forwarding_delay + get_data_latency(*scenario_, demand.distance);
   if (delay_faults_.empty()) {
     return {delivery, delivery + ack_latency};
   }
@@ -176,7 +187,7 @@ EndTimes ResourceTimeline::add_latency(const Demand& demand, Picoseconds finish_
   const Picoseconds origin = schedule_->step_start;
   delivery += compute_data_delay(demand, finish_time, delivery);
   const Picoseconds ack_delay =
-      AddedDelay(*topology_, delay_faults_, destination, source, demand.is_local)
+      AddedDelay(*topology_, delay_faults_, destination, source, demand.distance == Distance::kLeaf)
           .compute_packet_delay(origin + delivery, origin + delivery + ack_latency);
   return {delivery, delivery + ack_latency + ack_delay};
 }
@@ -187,10 +198,13 @@ Picoseconds ResourceTimeline::compute_data_delay(const Demand& demand, Picosecon
   const Picoseconds origin = schedule_->step_start;
   const Picoseconds start = origin + demand.start;
   // The resource's queue can bridge the gap that a delay on an earlier link leaves when it starts.
-  TransferStart transfer{start, faults_.has_destination_port() ? kLastHop : get_hop(),
+  const int hop =
+      static_cast<int>(fabric::is_core_hop(get_hop()) ? fabric::Hop::kSpineToLeaf : get_hop());
+  TransferStart transfer{start, faults_.has_destination_port() ? kLastHop : hop,
                          faults_.compute_max_packet_duration()};
   const Picoseconds delay =
-      AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local, transfer)
+      AddedDelay(*topology_, delay_faults_, source, destination, demand.distance == Distance::kLeaf,
+                 transfer)
           .compute_transfer_delay(faults_.compute_capacities(faults_.get_faults(), start), start,
                                   origin + finish_time, origin + delivery_time);
   if (get_next_change(faults_.get_faults(), start) > origin + delivery_time + delay) {
@@ -198,7 +212,8 @@ Picoseconds ResourceTimeline::compute_data_delay(const Demand& demand, Picosecon
   }
   // Delayed bytes can meet a higher capacity, so only the last byte's way from here is certain.
   transfer.ignores_earlier_links = true;
-  return AddedDelay(*topology_, delay_faults_, source, destination, demand.is_local, transfer)
+  return AddedDelay(*topology_, delay_faults_, source, destination,
+                    demand.distance == Distance::kLeaf, transfer)
       .compute_packet_delay(origin + finish_time, origin + delivery_time);
 }
 

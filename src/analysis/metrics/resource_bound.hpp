@@ -9,6 +9,7 @@
 #include "analysis/metrics/path_latency.hpp"
 #include "analysis/metrics/resource_faults.hpp"
 #include "analysis/metrics/result_chunk.hpp"
+#include "sim/fabric/link.hpp"
 
 namespace spray::metrics {
 
@@ -17,14 +18,14 @@ struct Demand {
   Picoseconds start = kNever;  // Offset in the step.
   std::uint64_t wire_size = 0;
   Picoseconds forwarding_delay = kNever;  // Store-and-forward of the last byte.
-  bool is_local = false;                  // Some bytes stay inside a leaf.
+  Distance distance = Distance::kFabric;  // The least of any byte.
 
   // Gives a demand that is no harder to serve than the two.
   void merge(const Demand& other) {
     start = std::min(start, other.start);
     wire_size += other.wire_size;
     forwarding_delay = std::min(forwarding_delay, other.forwarding_delay);
-    is_local = is_local || other.is_local;
+    distance = std::min(distance, other.distance);
   }
 };
 
@@ -57,8 +58,8 @@ class ResourceTimeline {
   EndTimes compute_bound(std::vector<Demand>& demands);
 
  private:
-  // The position of the resource's links on a path between leaves, from 0 to kLastHop.
-  [[nodiscard]] int get_hop() const;
+  // Of the resource's links. A connection starts at its source's.
+  [[nodiscard]] fabric::Hop get_hop() const;
   // The least time from the start of `demand` until its first byte reaches the resource.
   [[nodiscard]] Picoseconds compute_lead_time(const Demand& demand) const;
   // When `wire_size` bytes that start at offset `start` have crossed, if they reach the resource

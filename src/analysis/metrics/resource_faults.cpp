@@ -53,12 +53,10 @@ double compute_lost_time(const Fault& fault, const StepFaults& schedule, LinkRat
 
 FaultList select_port_faults(const Topology& topology, const StepFaults& schedule, NicId nic,
                              FaultDirection direction) {
-  FaultList selection;
-  std::ranges::copy_if(schedule.get_port_candidates(topology, nic), std::back_inserter(selection),
-                       [&](const Fault* fault) {
-                         return get_covered_ports(*fault, topology, nic) != 0 &&
-                                reduces_capacity(*fault, direction);
-                       });
+  FaultList selection =
+      schedule.select_covering_faults(topology, {ResourceKind::kNicOutbound, nic});
+  std::erase_if(selection,
+                [&](const Fault* fault) { return !reduces_capacity(*fault, direction); });
   return selection;
 }
 
@@ -112,11 +110,40 @@ void StepFaults::build_index(const Topology& topology) {
       case FaultTarget::kSpine:
         std::ranges::for_each(lists.fabric_faults, add_fault);
         break;
+      case FaultTarget::kCoreLink:
+      case FaultTarget::kCore:
+        break;
     }
     if (fault->kind == FaultKind::kDelay) {
       add_fault(lists.delay_faults);
     }
   }
+}
+
+FaultList StepFaults::select_covering_faults(const Topology& topology, Resource resource) const {
+  FaultList selection;
+  const auto select_faults = [&](const FaultList& candidates, auto is_covering) {
+    std::ranges::copy_if(candidates, std::back_inserter(selection),
+                         [&](const Fault* fault) { return is_covering(*fault); });
+  };
+  switch (resource.kind) {
+    case ResourceKind::kLeafUplinks:
+    case ResourceKind::kLeafDownlinks:
+      select_faults(get_fabric_candidates(resource.index), [&](const Fault& fault) {
+        return covers_fabric_links(fault, topology, resource.index);
+      });
+      break;
+    case ResourceKind::kPodUplinks:
+    case ResourceKind::kPodDownlinks:
+      select_faults(faults,
+                    [&](const Fault& fault) { return covers_core_links(fault, resource.index); });
+      break;
+    default:
+      select_faults(get_port_candidates(topology, resource.index), [&](const Fault& fault) {
+        return get_covered_ports(fault, topology, resource.index) != 0;
+      });
+  }
+  return selection;
 }
 
 ResourceFaults::ResourceFaults(const Scenario& scenario, const Topology& topology,
@@ -133,10 +160,12 @@ ResourceFaults::ResourceFaults(const Scenario& scenario, const Topology& topolog
       add_port_faults(schedule, resource.index, FaultDirection::kDown);
       break;
     case ResourceKind::kLeafUplinks:
-      add_leaf_faults(schedule, FaultDirection::kUp);
+    case ResourceKind::kPodUplinks:
+      add_cut_faults(schedule, FaultDirection::kUp);
       break;
     case ResourceKind::kLeafDownlinks:
-      add_leaf_faults(schedule, FaultDirection::kDown);
+    case ResourceKind::kPodDownlinks:
+      add_cut_faults(schedule, FaultDirection::kDown);
       break;
     default:
       add_connection_faults(schedule);
@@ -166,11 +195,11 @@ void ResourceFaults::add_connection_faults(const StepFaults& schedule) {
   }
   add_port_faults(schedule, resource_.index, FaultDirection::kUp);
   if (has_destination_port()) {
-    const int switch_count =
-        is_local_connection(*topology_, resource_.index, resource_.destination) ? 1 : 3;
-    const Picoseconds lead = switch_count * (fabric.link_delay + fabric.switch_latency);
+    const Distance distance = topology_->get_distance(resource_.index, resource_.destination);
+    const Picoseconds lead = fabric.get_unloaded_round_trip(distance) / 2 - fabric.link_delay;
     add_port_faults(schedule, resource_.destination, FaultDirection::kDown, lead,
-                    lead + switch_count * get_packet_duration(*scenario_));
+                    lead + compute_forwarding_delay(*scenario_, scenario_->transport.mtu, distance,
+                                                    fabric.link_rate));
   }
 }
 
@@ -202,13 +231,9 @@ void ResourceFaults::add_port_faults(const StepFaults& schedule, NicId nic,
   }
 }
 
-void ResourceFaults::add_leaf_faults(const StepFaults& schedule, FaultDirection direction) {
-  FaultList faults;
-  std::ranges::copy_if(schedule.get_fabric_candidates(resource_.index), std::back_inserter(faults),
-                       [&](const Fault* fault) {
-                         return covers_fabric_links(*fault, resource_.index) &&
-                                reduces_capacity(*fault, direction);
-                       });
+void ResourceFaults::add_cut_faults(const StepFaults& schedule, FaultDirection direction) {
+  FaultList faults = schedule.select_covering_faults(*topology_, resource_);
+  std::erase_if(faults, [&](const Fault* fault) { return !reduces_capacity(*fault, direction); });
   for (const Fault* fault : faults) {
     add_fault(*fault, direction,
               interrupts_traffic(*fault, schedule)
@@ -255,6 +280,11 @@ PlaneCapacities ResourceFaults::compute_capacities(const FaultList& faults,
       return compute_leaf(FaultDirection::kUp);
     case ResourceKind::kLeafDownlinks:
       return compute_leaf(FaultDirection::kDown);
+    case ResourceKind::kPodUplinks:
+      return compute_pod_capacities(*topology_, faults, resource_.index, FaultDirection::kUp, time);
+    case ResourceKind::kPodDownlinks:
+      return compute_pod_capacities(*topology_, faults, resource_.index, FaultDirection::kDown,
+                                    time);
     default:
       PlaneCapacities capacities = compute_ports(resource_.index, FaultDirection::kUp);
       if (has_destination_port()) {

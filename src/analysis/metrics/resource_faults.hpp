@@ -12,7 +12,7 @@ namespace spray::metrics {
 // A set of links whose capacity bounds a step's duration.
 struct Resource {
   ResourceKind kind;
-  std::uint32_t index;    // A leaf index or a NIC id; the source, for a connection.
+  std::uint32_t index;    // A pod, a leaf index or a NIC id; the source, for a connection.
   NicId destination = 0;  // Of a connection.
 };
 
@@ -42,6 +42,8 @@ struct StepFaults {
   [[nodiscard]] const FaultList& get_fabric_candidates(std::uint32_t leaf) const {
     return index ? index->fabric_faults[leaf] : faults;
   }
+  // Those that cover a link of `resource`, which is no connection.
+  [[nodiscard]] FaultList select_covering_faults(const Topology& topology, Resource resource) const;
   [[nodiscard]] const FaultList& get_delay_candidates() const {
     return index ? index->delay_faults : faults;
   }
@@ -77,7 +79,7 @@ class ResourceFaults {
   // `end_lead` earlier than on those ports.
   void add_port_faults(const StepFaults& schedule, NicId nic, FaultDirection direction,
                        Picoseconds start_lead = {}, Picoseconds end_lead = {});
-  void add_leaf_faults(const StepFaults& schedule, FaultDirection direction);
+  void add_cut_faults(const StepFaults& schedule, FaultDirection direction);
   // Adds a copy of `fault` for `direction`, with the start and end of each outage moved by the
   // offsets, unless that leaves none.
   void add_fault(Fault fault, FaultDirection direction, Picoseconds start_offset,

@@ -96,7 +96,7 @@ std::vector<Resource> list_covered_resources(const Fault& fault, const Topology&
     }
   };
   const auto add_leaf = [&](std::uint32_t leaf) {
-    if (covers_fabric_links(fault, leaf)) {
+    if (covers_fabric_links(fault, topology, leaf)) {
       resources.push_back({ResourceKind::kLeafUplinks, leaf});
       resources.push_back({ResourceKind::kLeafDownlinks, leaf});
     }
@@ -123,6 +123,13 @@ std::vector<Resource> list_covered_resources(const Fault& fault, const Topology&
       for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
         add_leaf(leaf);
       }
+  }
+  const FabricConfig& fabric = topology.get_config();
+  for (std::uint32_t pod = 0; fabric.has_pods() && pod < fabric.pod_count; ++pod) {
+    if (covers_core_links(fault, pod)) {
+      resources.push_back({ResourceKind::kPodUplinks, pod});
+      resources.push_back({ResourceKind::kPodDownlinks, pod});
+    }
   }
   return resources;
 }

@@ -31,14 +31,6 @@ auto get_sort_key(const WriteRecord& record, Picoseconds origin) {
 
 }  // namespace
 
-void PortTotals::merge(const PortTotals& other) {
-  trimmed_packets += other.trimmed_packets;
-  dropped_data_packets += other.dropped_data_packets;
-  dropped_headers += other.dropped_headers;
-  dropped_control_packets += other.dropped_control_packets;
-  update_maximum(peak_queue_size, other.peak_queue_size);
-}
-
 void LinkTotals::merge(const LinkTotals& other) {
   lost_packets += other.lost_packets;
   retirement_count += other.retirement_count;

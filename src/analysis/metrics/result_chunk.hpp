@@ -16,6 +16,7 @@
 #include "analysis/suspects/evidence.hpp"
 #include "analysis/verdicts/drain_times.hpp"
 #include "analysis/verdicts/placement_series.hpp"
+#include "sim/fabric/port.hpp"
 
 // Mergeable results. Every value is an integer, and every merge is a sum, a minimum, a maximum or a
 // top-K under a total order, so the outcome does not depend on the partition or the merge order.
@@ -28,22 +29,13 @@ inline constexpr std::size_t kSlowestWriteCount = 10;
 inline constexpr std::size_t kBusiestReceiverCount = 16;
 inline constexpr std::size_t kOutcomeCount = static_cast<std::size_t>(WriteOutcome::kCancelled) + 1;
 
-// The switch egress ports that a packet passes, in order. A spine port belongs to the leaf index
-// that it points at.
-enum class PortTier : std::uint8_t { kLeafUplink, kSpine, kLeafDownlink };
-inline constexpr std::size_t kPortTierCount = 3;
+// The switch egress ports that a packet passes: those of a pod in order, then those between pods. A
+// spine port belongs to the leaf index that it points at, and the last two to their links' owner.
+enum class PortTier : std::uint8_t { kLeafUplink, kSpine, kLeafDownlink, kSpineUplink, kCore };
+inline constexpr std::size_t kLeafPortTierCount = 3;
+inline constexpr std::size_t kPortTierCount = 5;
 
-// Totals over a set of switch ports.
-struct PortTotals {
-  std::uint64_t trimmed_packets = 0;
-  std::uint64_t dropped_data_packets = 0;     // By a full data buffer, with trimming off.
-  std::uint64_t dropped_headers = 0;          // Trimmed headers, by a full buffer.
-  std::uint64_t dropped_control_packets = 0;  // By a full buffer.
-  std::uint64_t peak_queue_size = 0;          // Bytes in the data class of one port.
-
-  void merge(const PortTotals& other);
-  bool operator==(const PortTotals&) const = default;
-};
+using PortTotals = fabric::PortCounters;
 
 struct PortGroup {
   std::uint32_t leaf;
@@ -188,7 +180,9 @@ enum class ResourceKind : std::uint32_t {
   kRingChain,
   kDependencyChain,
   kWindow,
-  kPostInterval
+  kPostInterval,
+  kPodUplinks,
+  kPodDownlinks
 };
 
 // A lower bound on a step's duration, and the resource that sets it.

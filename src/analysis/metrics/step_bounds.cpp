@@ -47,18 +47,19 @@ Picoseconds StepBounds::get_release_time(const PlannedWrite& write) const {
     time = std::max(time, times[write.row - block.listed_writes.data()]);
   }
   // The earlier rounds may have taken the shortest path; follow_ring follows the real ones.
-  return std::max(time,
-                  block.start + write.round * get_data_latency(*scenario_, /*is_local=*/true));
+  return std::max(time, block.start + write.round * get_data_latency(*scenario_, Distance::kLeaf));
 }
 
 Demand StepBounds::make_demand(const PlannedWrite& write, Picoseconds start) const {
-  const bool is_local = is_local_connection(*topology_, write.source, write.destination);
-  return {.start = start,
-          .wire_size = get_wire_size(write.size, scenario_->transport.mtu),
-          .forwarding_delay = plan_->is_in_dependency_chain(write.traffic_block)
-                                  ? compute_forwarding_delay(*scenario_, write.size, is_local)
-                                  : Picoseconds{0},
-          .is_local = is_local};
+  const Distance distance = topology_->get_distance(write.source, write.destination);
+  return {
+      .start = start,
+      .wire_size = get_wire_size(write.size, scenario_->transport.mtu),
+      .forwarding_delay = plan_->is_in_dependency_chain(write.traffic_block)
+                              ? compute_forwarding_delay(*scenario_, write.size, distance,
+                                                         scenario_->fabric.get_min_rate(distance))
+                              : Picoseconds{0},
+      .distance = distance};
 }
 
 EndTimes StepBounds::bound_write(const PlannedWrite& write, Picoseconds start,
@@ -74,8 +75,8 @@ EndTimes StepBounds::bound_unloaded_write(const PlannedWrite& write, Picoseconds
   const Picoseconds delivery =
       add_saturating(start, compute_unloaded_delivery_time(*scenario_, *topology_, write.source,
                                                            write.destination, write.size));
-  const bool is_local = is_local_connection(*topology_, write.source, write.destination);
-  return {delivery, add_saturating(delivery, get_ack_latency(*scenario_, is_local))};
+  const Distance distance = topology_->get_distance(write.source, write.destination);
+  return {delivery, add_saturating(delivery, get_ack_latency(*scenario_, distance))};
 }
 
 // The post times of a window are monotonic in the durations of its writes, so the least durations
@@ -160,9 +161,9 @@ StepBounds::RingEnd StepBounds::follow_ring(const PlannedWrite& first_write,
     initial.round = 0;
     const Picoseconds backlog_delivery =
         add_saturating(get_release_time(initial), (write.round + 1) * min_round_time +
-                                                      get_data_latency(*scenario_, round.is_local));
+                                                      get_data_latency(*scenario_, round.distance));
     times.merge({backlog_delivery,
-                 add_saturating(backlog_delivery, get_ack_latency(*scenario_, round.is_local))});
+                 add_saturating(backlog_delivery, get_ack_latency(*scenario_, round.distance))});
     if (write.round + 1 == round_count) {
       return {write.source, write.destination, times};
     }

@@ -9,8 +9,10 @@
 namespace spray::suspects {
 
 std::string describe_component(const Component& component) {
-  const auto& [target, plane, leaf, spine, nic, host] = component;
+  const auto& [target, plane, leaf, spine, nic, host, pod, core] = component;
   const std::string spine_text = spine == Component::kAny ? "unknown" : std::to_string(spine);
+  const std::string pod_text = pod == Component::kAny ? "" : fmt::format(", pod {}", pod);
+  const std::string core_text = core == Component::kAny ? "unknown" : std::to_string(core);
   switch (target) {
     case FaultTarget::kFabricLink:
       return fmt::format("link (plane {}, leaf {}, spine {})", plane, leaf, spine_text);
@@ -21,7 +23,12 @@ std::string describe_component(const Component& component) {
     case FaultTarget::kLeaf:
       return fmt::format("leaf switch (plane {}, leaf {})", plane, leaf);
     case FaultTarget::kSpine:
-      return fmt::format("spine switch (plane {}, spine {})", plane, spine_text);
+      return fmt::format("spine switch (plane {}{}, spine {})", plane, pod_text, spine_text);
+    case FaultTarget::kCoreLink:
+      return fmt::format("link (plane {}{}, spine {}, core {})", plane, pod_text, spine_text,
+                         core_text);
+    case FaultTarget::kCore:
+      return fmt::format("core switch (plane {}, spine {}, core {})", plane, spine_text, core_text);
     case FaultTarget::kPlane:
       return fmt::format("plane {}", plane);
     default:
@@ -31,15 +38,18 @@ std::string describe_component(const Component& component) {
 
 ComponentIndex::ComponentIndex(const Scenario& scenario, const Topology& topology)
     : topology_(&topology),
+      has_pods_(scenario.fabric.has_pods()),
       has_named_spines_(count_named_spines(scenario) != 0),
       has_several_ports_(scenario.fabric.plane_count > 1 &&
                          scenario.fabric.nic_ports == NicPorts::kAllPlanes),
       host_size_(scenario.fabric.nics_per_host),
       spine_count_(std::max(count_named_spines(scenario), 1U)),
       stride_(scenario.fabric.plane_count + 1),
-      first_leaf_(kFirstSpine + spine_count_),
+      first_core_(kFirstSpine + scenario.fabric.pod_count * spine_count_),
+      first_leaf_(first_core_ + (has_pods_ ? spine_count_ : 0)),
       first_fabric_link_(first_leaf_ + topology.get_leaf_count()),
-      first_nic_(first_fabric_link_ + topology.get_leaf_count() * spine_count_),
+      first_core_link_(first_fabric_link_ + topology.get_leaf_count() * spine_count_),
+      first_nic_(first_core_link_ + (has_pods_ ? first_core_ - kFirstSpine : 0)),
       first_host_(first_nic_ + scenario.fabric.get_nic_count()),
       site_count_(first_host_ + (host_size_ > 1 ? scenario.fabric.host_count : 0)) {}
 
@@ -57,6 +67,15 @@ Component ComponentIndex::get_component(ComponentId id) const {
             .plane = plane,
             .nic = site - first_nic_};
   }
+  const auto make_pod_component = [&](FaultTarget target, std::uint32_t index) {
+    return Component{.target = target,
+                     .plane = plane,
+                     .spine = get_spine(index),
+                     .pod = has_pods_ ? index / spine_count_ : Component::kAny};
+  };
+  if (site >= first_core_link_) {
+    return make_pod_component(FaultTarget::kCoreLink, site - first_core_link_);
+  }
   if (site >= first_fabric_link_) {
     const std::uint32_t index = site - first_fabric_link_;
     return {FaultTarget::kFabricLink, plane, index / spine_count_, get_spine(index)};
@@ -64,15 +83,19 @@ Component ComponentIndex::get_component(ComponentId id) const {
   if (site >= first_leaf_) {
     return {FaultTarget::kLeaf, plane, site - first_leaf_};
   }
+  if (site >= first_core_) {
+    return {.target = FaultTarget::kCore, .plane = plane, .spine = get_spine(site - first_core_)};
+  }
   if (site >= kFirstSpine) {
-    return {.target = FaultTarget::kSpine, .plane = plane, .spine = get_spine(site - kFirstSpine)};
+    return make_pod_component(FaultTarget::kSpine, site - kFirstSpine);
   }
   return {FaultTarget::kPlane, plane};
 }
 
 double ComponentIndex::count_peers(ComponentId id) const {
-  const std::array first_sites{kFabricSite, kFirstSpine, first_leaf_, first_fabric_link_,
-                               first_nic_,  first_host_, site_count_};
+  const std::array first_sites{kFabricSite, kFirstSpine,        first_core_,
+                               first_leaf_, first_fabric_link_, first_core_link_,
+                               first_nic_,  first_host_,        site_count_};
   const auto* const end = std::ranges::upper_bound(first_sites, get_site(id));
   return static_cast<double>(*end - *(end - 1)) *
          (spans_planes(id) || (is_endpoint(get_site(id)) && !has_several_ports_) ? 1 : stride_ - 1);
@@ -85,6 +108,14 @@ SiteId ComponentIndex::get_link_site(std::uint32_t leaf, std::size_t link_index)
                                         static_cast<std::uint32_t>(link_index - nics.size());
 }
 
+SiteId ComponentIndex::get_spine_site(SiteId link) const {
+  if (is_core_link(link)) {
+    return kFirstSpine + link - first_core_link_;
+  }
+  const std::uint32_t pod = topology_->get_pod((link - first_fabric_link_) / spine_count_);
+  return kFirstSpine + pod * spine_count_ + get_link_spine(link);
+}
+
 std::vector<ComponentId> ComponentIndex::list_parents(ComponentId id) const {
   const SiteId site = get_site(id);
   const Component component = get_component(id);
@@ -95,8 +126,9 @@ std::vector<ComponentId> ComponentIndex::list_parents(ComponentId id) const {
       sites.push_back(first_host_ + component.nic / host_size_);
     }
   } else if (is_link(site)) {
-    sites.push_back(first_leaf_ + component.leaf);
-    sites.push_back(kFirstSpine + (site - first_fabric_link_) % spine_count_);
+    sites.push_back(is_core_link(site) ? first_core_ + get_link_spine(site)
+                                       : first_leaf_ + component.leaf);
+    sites.push_back(get_spine_site(site));
   }
   if (site != kFabricSite) {
     sites.push_back(kFabricSite);
@@ -126,10 +158,15 @@ bool ComponentIndex::is_covered(ComponentId parent, std::span<const ComponentId>
     const bool is_part = contains(parent, id) && (!is_switch_set(parent) || spans_planes(id)) &&
                          (part.target != FaultTarget::kFabricLink ||
                           get_component(parent).target == FaultTarget::kSpine) &&
-                         part.target != FaultTarget::kSpine && part.target != FaultTarget::kHost;
-    // All but one of a spine's links are on all its routes.
+                         (part.target != FaultTarget::kCoreLink ||
+                          get_component(parent).target == FaultTarget::kCore) &&
+                         part.target != FaultTarget::kCore && part.target != FaultTarget::kSpine &&
+                         part.target != FaultTarget::kHost;
+    // All but one of the links of a switch in the top tier are on all its routes.
     const double part_count = count_peers(id) / count_peers(parent);
-    const bool has_spare = part.target == FaultTarget::kFabricLink && part_count > 3;
+    const bool has_spare =
+        part.target == (has_pods_ ? FaultTarget::kCoreLink : FaultTarget::kFabricLink) &&
+        part_count > 3;
     return is_part && part_count > 1 && ++counts[part.target] >= part_count - (has_spare ? 1 : 0);
   });
 }
@@ -141,9 +178,13 @@ std::vector<SiteId> ComponentIndex::list_inner_links(SiteId site) const {
       links.push_back(get_nic_site(nic));
     }
   } else if (site >= kFirstSpine && site < first_leaf_) {
-    for (SiteId link = first_fabric_link_ + site - kFirstSpine; link < first_nic_;
-         link += spine_count_) {
-      links.push_back(link);
+    const bool is_core = site >= first_core_;
+    for (SiteId link = (is_core ? first_core_link_ : first_fabric_link_) +
+                       (site - kFirstSpine) % spine_count_;
+         link < first_nic_; link += spine_count_) {
+      if (is_core || get_spine_site(link) == site) {
+        links.push_back(link);
+      }
     }
   } else {
     const SiteId first_link = first_nic_ + (is_host(site) ? (site - first_host_) * host_size_ : 0);
@@ -156,10 +197,18 @@ std::vector<SiteId> ComponentIndex::list_inner_links(SiteId site) const {
 ComponentIndex::RouteLinks ComponentIndex::list_links(const Route& route) const {
   const std::uint32_t source_leaf = topology_->get_location(route.source).leaf;
   const std::uint32_t destination_leaf = topology_->get_location(route.destination).leaf;
-  const bool is_local = source_leaf == destination_leaf;
-  return {get_nic_site(route.source), is_local ? kNoSite : get_uplink_site(source_leaf, route),
-          is_local ? kNoSite : get_uplink_site(destination_leaf, route),
-          get_nic_site(route.destination)};
+  RouteLinks links{get_nic_site(route.source),     kNoSite, kNoSite, kNoSite, kNoSite,
+                   get_nic_site(route.destination)};
+  const Distance distance = topology_->get_leaf_distance(source_leaf, destination_leaf);
+  if (distance >= Distance::kPod) {
+    links[1] = get_uplink_site(source_leaf, route);
+    links[4] = get_uplink_site(destination_leaf, route);
+  }
+  if (distance == Distance::kFabric) {
+    links[2] = first_core_link_ + get_pod_offset(source_leaf, route);
+    links[3] = first_core_link_ + get_pod_offset(destination_leaf, route);
+  }
+  return links;
 }
 
 }  // namespace spray::suspects

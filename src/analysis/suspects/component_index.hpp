@@ -22,6 +22,8 @@ struct Component {
   std::uint32_t spine = kAny;
   NicId nic = kAny;
   std::uint32_t host = kAny;
+  std::uint32_t pod = kAny;   // Only with several.
+  std::uint32_t core = kAny;  // No endpoint logs it.
 
   auto operator<=>(const Component&) const = default;
 };
@@ -54,7 +56,7 @@ class ComponentIndex {
   static constexpr SiteId kNoSite = UINT32_MAX;
   // The links of a route in order, with kNoSite for those that a short route skips. A switch queue
   // precedes each but the first.
-  static constexpr std::size_t kMaxLinkCount = 4;
+  static constexpr std::size_t kMaxLinkCount = 6;
   using RouteLinks = std::array<SiteId, kMaxLinkCount>;
 
   // `topology` must outlive the index.
@@ -97,6 +99,13 @@ class ComponentIndex {
   [[nodiscard]] bool is_link(SiteId site) const {
     return site >= first_fabric_link_ && site < first_host_;
   }
+  [[nodiscard]] bool is_core_link(SiteId site) const {
+    return site >= first_core_link_ && site < first_nic_;
+  }
+  // Of position `index` in RouteLinks.
+  [[nodiscard]] static LinkTier get_tier(std::size_t index) {
+    return static_cast<LinkTier>(std::min(index, kMaxLinkCount - 1 - index));
+  }
   [[nodiscard]] Component get_component(ComponentId id) const;
   // How many components are of the same kind.
   [[nodiscard]] double count_peers(ComponentId id) const;
@@ -120,7 +129,10 @@ class ComponentIndex {
   void visit_containing_sites(SiteId link, auto visit) const {
     visit(link, 1.0);
     if (!is_endpoint(link)) {
-      visit(kFirstSpine + (link - first_fabric_link_) % spine_count_, 0.5);
+      visit(get_spine_site(link), 0.5);
+      if (is_core_link(link)) {
+        visit(first_core_ + get_link_spine(link), 0.5);
+      }
       return;
     }
     const NicId nic = link - first_nic_;
@@ -150,9 +162,16 @@ class ComponentIndex {
       visit_ends(first_host_ + route.source / host_size_,
                  first_host_ + route.destination / host_size_);
     }
-    if (source_leaf != destination_leaf) {
-      visit(kFirstSpine + get_spine_index(route), kBothSides);
-      visit_ends(get_uplink_site(source_leaf, route), get_uplink_site(destination_leaf, route));
+    if (source_leaf == destination_leaf) {
+      return;
+    }
+    const SiteId source_offset = get_pod_offset(source_leaf, route);
+    const SiteId destination_offset = get_pod_offset(destination_leaf, route);
+    visit_ends(kFirstSpine + source_offset, kFirstSpine + destination_offset);
+    visit_ends(get_uplink_site(source_leaf, route), get_uplink_site(destination_leaf, route));
+    if (source_offset != destination_offset) {
+      visit(first_core_ + get_spine_index(route), kBothSides);
+      visit_ends(first_core_link_ + source_offset, first_core_link_ + destination_offset);
     }
   }
 
@@ -187,14 +206,28 @@ class ComponentIndex {
     return first_fabric_link_ + leaf * spine_count_ + get_spine_index(route);
   }
 
+  // Of the route's spine in the pod of `leaf`, among the spines or the core links.
+  [[nodiscard]] SiteId get_pod_offset(std::uint32_t leaf, const Route& route) const {
+    return (has_pods_ ? topology_->get_pod(leaf) * spine_count_ : 0) + get_spine_index(route);
+  }
+  // These two take a fabric link or a core link.
+  [[nodiscard]] std::uint32_t get_link_spine(SiteId link) const {
+    return (link - first_fabric_link_) % spine_count_;
+  }
+  [[nodiscard]] SiteId get_spine_site(SiteId link) const;
+
   const Topology* topology_;
+  bool has_pods_;
   bool has_named_spines_;
   bool has_several_ports_;
   std::uint32_t host_size_;
   std::uint32_t spine_count_;  // 1 with entropy labels.
   std::uint32_t stride_;       // Components for each site.
+  // The cores of a spine index are one site, and so are their links to one pod.
+  SiteId first_core_;
   SiteId first_leaf_;
   SiteId first_fabric_link_;
+  SiteId first_core_link_;
   SiteId first_nic_;
   SiteId first_host_;
   std::uint32_t site_count_;

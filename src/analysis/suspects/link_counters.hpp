@@ -20,6 +20,9 @@ class LinkCounters {
   [[nodiscard]] bool is_congested(const Route& route, Picoseconds time) const;
 
  private:
+  // No leaf counts the core links, so their traffic is estimated from the logs.
+  void add_core_traffic(const PacketLog& log);
+
   const Scenario& scenario_;
   const ComponentIndex& components_;
   std::vector<double> packet_counts_;

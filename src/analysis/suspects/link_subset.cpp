@@ -84,14 +84,18 @@ std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
   const ComponentIndex& components = table.get_components();
   const Hypothesis& hypothesis = get_largest_hypothesis(hypotheses);
   const ComponentId component = hypothesis.population.component;
-  if (components.get_component(component).target != FaultTarget::kSpine ||
+  const FaultTarget target = components.get_component(component).target;
+  if ((target != FaultTarget::kSpine && target != FaultTarget::kCore) ||
       components.spans_planes(component)) {
     return std::nullopt;
   }
   using LinkPair = std::pair<SiteId, SiteId>;
+  std::vector<SiteId> links = components.list_inner_links(components.get_site(component));
   const auto get_pair = [&](const Route& route) -> LinkPair {
-    const ComponentIndex::RouteLinks links = components.list_links(route);
-    return std::minmax(links[1], links[2]);
+    ComponentIndex::RouteLinks own_links = components.list_links(route);
+    std::ranges::partition(own_links,
+                           [&](SiteId link) { return std::ranges::binary_search(links, link); });
+    return std::minmax(own_links[0], own_links[1]);
   };
   struct PairCounts {
     double events = 0.0;
@@ -116,7 +120,6 @@ std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
       link_counts[pair.second] += counts.unaffected;
     }
   }
-  std::vector<SiteId> links = components.list_inner_links(components.get_site(component));
   std::ranges::stable_sort(links, std::greater{}, [&](SiteId link) { return link_counts[link]; });
 
   // Greedy independent sets of the affected pairs. The prior is uniform over the sets of one size.

@@ -138,7 +138,8 @@ class PacketClassifier {
         counters_(counters),
         hardware_(scenario.hardware, scenario.seed),
         stripes_(match_receipts(evidence)),
-        packet_time_(get_serialization_time(scenario.transport.mtu + kHeaderSize)) {
+        packet_time_(get_serialization_time(scenario.fabric.get_min_rate(),
+                                            scenario.transport.mtu + kHeaderSize)) {
     log_.periods = {compute_period(evidence, &LeafEvidence::data_log),
                     compute_period(evidence, &LeafEvidence::control_log)};
     log_.stripes.reserve(stripes_.departures.size());
@@ -188,9 +189,8 @@ class PacketClassifier {
     Event event;
   };
 
-  [[nodiscard]] double get_serialization_time(std::uint32_t size) const {
-    return static_cast<double>(
-        scenario_.fabric.link_rate.compute_serialization_delay(size).count());
+  [[nodiscard]] static double get_serialization_time(LinkRate rate, std::uint32_t size) {
+    return static_cast<double>(rate.compute_serialization_delay(size).count());
   }
 
   [[nodiscard]] double get_tolerance() const { return timing_error_ + packet_time_ / 2; }
@@ -202,6 +202,9 @@ class PacketClassifier {
 
   // The shortest that it can be, if the link is one of several.
   [[nodiscard]] double compute_link_delay(SiteId site, std::uint32_t plane) const {
+    if (components_.is_core_link(site)) {
+      return static_cast<double>(scenario_.fabric.get_delay(LinkTier::kCore).count());
+    }
     Picoseconds delay = scenario_.fabric.link_delay;
     const fabric::Hop hop =
         components_.is_endpoint(site) ? fabric::Hop::kNicToLeaf : fabric::Hop::kLeafToSpine;
@@ -230,7 +233,6 @@ class PacketClassifier {
         is_full_size ? scenario_.transport.mtu + kHeaderSize : departure.last_wire_size;
     packet.wire_size = static_cast<float>(size * std::max<std::uint32_t>(arrival.copy_count, 1));
 
-    const double serialization_time = get_serialization_time(size);
     double time = static_cast<double>(
         (departure.time +
          departure.time_offsets.at(get_member_index(departure.planes, plane)) * offset_unit_)
@@ -241,7 +243,8 @@ class PacketClassifier {
         packet.entry_times.at(hop) = time;
         double& link_delay = link_delays_[packet.links.at(hop)];
         link_delay = link_delay < 0 ? compute_link_delay(packet.links.at(hop), plane) : link_delay;
-        time += (hop == 0 ? 0.0 : serialization_time) + link_delay;
+        const LinkRate rate = scenario_.fabric.get_rate(ComponentIndex::get_tier(hop));
+        time += (hop == 0 ? 0.0 : get_serialization_time(rate, size)) + link_delay;
       }
     }
     if (arrival.time != kNever) {

@@ -18,8 +18,8 @@ constexpr double kPortWeight = 1e12;
 // With entropy labels, one component stands for several links, and each connection has its own
 // share of the faulty one.
 bool is_pooled(const Component& component) {
-  return (component.target == FaultTarget::kFabricLink ||
-          component.target == FaultTarget::kSpine) &&
+  return (component.target == FaultTarget::kFabricLink || component.target == FaultTarget::kSpine ||
+          component.target == FaultTarget::kCoreLink || component.target == FaultTarget::kCore) &&
          component.spine == Component::kAny;
 }
 
@@ -74,7 +74,7 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
                          const Model& model)
     : table_(table),
       blur_time_(2 * scenario.fabric.get_unloaded_round_trip() + scenario.fabric.signal_delay +
-                 3 * scenario.fabric.link_rate.compute_serialization_delay(
+                 3 * scenario.fabric.get_min_rate().compute_serialization_delay(
                          scenario.fabric.port_buffer_size)) {
   for (const auto& [component, hypotheses] : model) {
     Finding& finding = findings_[component];

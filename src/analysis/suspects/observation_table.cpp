@@ -291,7 +291,7 @@ std::vector<Route> ObservationTable::list_unaffected_routes(const Population& po
 Picoseconds ObservationTable::get_flight_time() const {
   const FabricConfig& fabric = scenario_.fabric;
   return (fabric.get_unloaded_round_trip() +
-          fabric.link_rate.compute_serialization_delay(fabric.port_buffer_size)) /
+          fabric.get_min_rate().compute_serialization_delay(fabric.port_buffer_size)) /
              2 +
          2 * scenario_.hardware.fabric_link_delay_spread;
 }

@@ -42,13 +42,13 @@ double compute_size_bound(double size, double packet_size, double period) {
 
 class PortAnalysis {
  public:
-  PortAnalysis(const Scenario& scenario, LoggingPeriods periods)
+  PortAnalysis(const Scenario& scenario, LoggingPeriods periods, LinkTier tier)
       : fabric_(scenario.fabric),
         periods_(periods),
         full_size_(scenario.transport.mtu + kHeaderSize),
-        byte_time_(
-            static_cast<double>(fabric_.link_rate.compute_serialization_delay(1 << 16).count()) /
-            (1 << 16)),
+        byte_time_(static_cast<double>(
+                       fabric_.get_rate(tier).compute_serialization_delay(1 << 16).count()) /
+                   (1 << 16)),
         drain_time_(byte_time_ * fabric_.port_buffer_size),
         timestamp_error_(static_cast<double>(get_entry_error(scenario).count())) {}
 
@@ -203,16 +203,19 @@ class PortAnalysis {
 };
 
 // Returns a bound on the sites of their queues.
-SiteId mark_doubtful_packets(const PortAnalysis& analysis, double tolerance,
+SiteId mark_doubtful_packets(std::span<const PortAnalysis> analyses, double tolerance,
                              std::span<PacketPassage> packets) {
-  const std::array min_waits{analysis.get_min_wait(PacketClass::kData),
-                             analysis.get_min_wait(PacketClass::kControl)};
+  std::array<std::array<double, 2>, ComponentIndex::kMaxLinkCount> min_waits{};
+  for (std::size_t hop = 1; hop < min_waits.size(); ++hop) {
+    min_waits.at(hop) = {analyses[hop].get_min_wait(PacketClass::kData),
+                         analyses[hop].get_min_wait(PacketClass::kControl)};
+  }
   SiteId site_count = 0;
   for (PacketPassage& packet : packets) {
     double min_wait = 0.0;
-    for (const SiteId link : std::span(packet.links).subspan(1)) {
-      if (link != ComponentIndex::kNoSite) {
-        min_wait += min_waits.at(packet.packet_class == PacketClass::kControl ? 1 : 0);
+    for (std::size_t hop = 1; hop < packet.links.size(); ++hop) {
+      if (const SiteId link = packet.links.at(hop); link != ComponentIndex::kNoSite) {
+        min_wait += min_waits.at(hop).at(packet.packet_class == PacketClass::kControl ? 1 : 0);
         site_count = std::max(site_count, link + 1);
       }
     }
@@ -228,10 +231,17 @@ SiteId mark_doubtful_packets(const PortAnalysis& analysis, double tolerance,
 
 void compute_queue_bounds(const Scenario& scenario, LoggingPeriods periods, double tolerance,
                           std::span<PacketPassage> packets) {
-  PortAnalysis analysis(scenario, periods);
-  const SiteId site_count = mark_doubtful_packets(analysis, tolerance, packets);
+  std::vector<PortAnalysis> analyses;  // By hop.
+  analyses.reserve(ComponentIndex::kMaxLinkCount);
+  for (std::size_t hop = 0; hop < ComponentIndex::kMaxLinkCount; ++hop) {
+    analyses.emplace_back(scenario, periods, ComponentIndex::get_tier(hop));
+  }
+  const SiteId site_count = mark_doubtful_packets(analyses, tolerance, packets);
   std::vector<PortVisit> visits(packets.size());
   for (std::size_t hop = 1; hop < ComponentIndex::kMaxLinkCount; ++hop) {
+    if (ComponentIndex::get_tier(hop) == LinkTier::kCore && !scenario.fabric.has_pods()) {
+      continue;
+    }
     // A counting sort of the visits to the ports that have a packet in doubt.
     std::vector<bool> are_needed(site_count);
     std::vector<std::uint32_t> offsets(site_count + 1);
@@ -249,7 +259,7 @@ void compute_queue_bounds(const Scenario& scenario, LoggingPeriods periods, doub
     }
     for (SiteId link = 0; link < site_count; ++link) {
       if (are_needed[link]) {
-        analysis.bound_queues(
+        analyses[hop].bound_queues(
             std::span(visits).first(offsets[link]).subspan(link == 0 ? 0 : offsets[link - 1]),
             hop + 1 == ComponentIndex::kMaxLinkCount);
       }

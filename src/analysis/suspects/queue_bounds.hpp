@@ -35,7 +35,8 @@ struct LoggingPeriods {
 
 // The most by which a packet that meets no queue can enter one after its entry time.
 inline Picoseconds get_entry_error(const Scenario& scenario) {
-  const int unknown_cable_count = count_named_spines(scenario) == 0 ? 2 : 0;
+  const int unknown_cable_count =
+      (count_named_spines(scenario) == 0 ? 2 : 0) + (scenario.fabric.has_pods() ? 2 : 0);
   return 2 * get_offset_unit(scenario) +
          unknown_cable_count * scenario.hardware.fabric_link_delay_spread;
 }

@@ -200,6 +200,20 @@ class SuspectFinder {
            events.size() < kMinPlaneEventCount * list_members(assessment.component, events).size();
   }
 
+  // An event has the time of its departure, which on a route between pods is long before it reaches
+  // the last links, so a brief fault does not fit the model. Nor does one among the links that
+  // entropy labels select twice.
+  [[nodiscard]] bool is_blurred_by_pods(const Assessment& assessment) const {
+    constexpr int kMinRoundTripCount = 2;
+    const auto is_exact = [&](const Hypothesis& hypothesis) {
+      return is_port_signal(hypothesis.population.signal) ||
+             (count_named_spines(scenario_) != 0 &&
+              hypothesis.intervals.back().end - hypothesis.intervals.front().begin >=
+                  kMinRoundTripCount * scenario_.fabric.get_unloaded_round_trip());
+    };
+    return scenario_.fabric.has_pods() && std::ranges::none_of(assessment.hypotheses, is_exact);
+  }
+
   // Each switch of a confirmed set is a suspect, and is confirmed only by its own events.
   void assess_members(const Assessment& set) {
     for (const ComponentId member : list_members(set.component, list_events(set.hypotheses))) {
@@ -243,6 +257,7 @@ class SuspectFinder {
     Assessment assessment =
         assess_component(component, std::move(faults), search_.compute_component_cost(component));
     assessment.is_certain = is_certain && !is_sparse_set(assessment) &&
+                            !is_blurred_by_pods(assessment) &&
                             !is_absent_from_logs(table_, assessment.hypotheses) &&
                             !errors_.is_behind_other_faults(component, assessment.hypotheses) &&
                             !errors_.is_behind_pooled_faults(component, assessment.hypotheses);

@@ -207,7 +207,8 @@ double compute_capacity_share(const FabricConfig& fabric, const ComponentIndex& 
                               ComponentId id) {
   const FaultTarget target = components.get_component(id).target;
   const bool has_one_port = components.spans_planes(id) || fabric.nic_ports == NicPorts::kOnePlane;
-  const bool is_uplink = target == FaultTarget::kFabricLink || target == FaultTarget::kSpine;
+  const bool is_uplink = target == FaultTarget::kFabricLink || target == FaultTarget::kSpine ||
+                         target == FaultTarget::kCoreLink || target == FaultTarget::kCore;
   return 1.0 / (has_one_port ? 1 : fabric.plane_count) / (is_uplink ? fabric.spine_count : 1);
 }
 

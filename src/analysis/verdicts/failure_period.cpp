@@ -11,8 +11,8 @@ bool is_judged_failure(const Fault& fault, const FabricConfig& fabric) {
       fault.target == FaultTarget::kNic || fault.target == FaultTarget::kHost) {
     return false;
   }
-  const bool is_in_fabric =
-      fault.target == FaultTarget::kFabricLink || fault.target == FaultTarget::kSpine;
+  const bool is_in_fabric = fault.target == FaultTarget::kFabricLink ||
+                            fault.target == FaultTarget::kSpine || fault.is_in_core_tier();
   return (fabric.nic_ports == NicPorts::kAllPlanes && fabric.plane_count > 1) ||
          (is_in_fabric && fabric.spine_count > 1);
 }
@@ -70,7 +70,8 @@ bool has_complete_records(const workload::TrafficPlan& plan) {
 std::vector<FailurePeriod> list_failure_periods(const FaultList& faults,
                                                 const FabricConfig& fabric) {
   std::vector<FailurePeriod> periods;
-  for (auto fault = faults.begin(); fault != faults.end();) {
+  // The surviving capacity does not know the core links.
+  for (auto fault = faults.begin(); fault != faults.end() && !fabric.has_pods();) {
     FailurePeriod period{{}, {}, (*fault)->start, kNever};
     for (; fault != faults.end() && (*fault)->start == period.start; ++fault) {
       period.faults.push_back(*fault);

@@ -87,11 +87,12 @@ class ObstacleFinder {
     const workload::TrafficPlan& plan = *context_.plan;
     const FabricConfig& fabric = topology.get_config();
     const NicId receiver = block_->receiver;
-    const auto sum_sizes = [&](ResourceKind kind, NicId nic) {
-      const bool is_leaf =
-          kind == ResourceKind::kLeafUplinks || kind == ResourceKind::kLeafDownlinks;
-      const bool is_outgoing =
-          kind == ResourceKind::kNicOutbound || kind == ResourceKind::kLeafUplinks;
+    const auto sum_sizes = [&](ResourceKind kind, NicId nic,
+                               Distance min_distance = Distance::kLeaf,
+                               bool includes_incast = false) {
+      const bool is_outgoing = kind == ResourceKind::kNicOutbound ||
+                               kind == ResourceKind::kLeafUplinks ||
+                               kind == ResourceKind::kPodUplinks;
       double size = 0.0;
       const std::uint32_t count =
           is_outgoing ? plan.get_outgoing_count(nic) : plan.get_incoming_count(nic);
@@ -103,8 +104,9 @@ class ObstacleFinder {
             kind == ResourceKind::kNicInbound &&
             plan.get_config(write.traffic_block).priority == transport::Priority::kHigh &&
             block_->priority != transport::Priority::kHigh;
-        if ((write.destination != receiver || has_precedence) && can_be_open(write, end_time) &&
-            !(is_leaf && is_local_connection(topology, write.source, write.destination))) {
+        if ((write.destination != receiver || has_precedence || includes_incast) &&
+            can_be_open(write, end_time) &&
+            topology.get_distance(write.source, write.destination) >= min_distance) {
           size += static_cast<double>(get_wire_size(write.size, context_.scenario->transport.mtu));
         }
       }
@@ -116,14 +118,22 @@ class ObstacleFinder {
     const auto add_load = [&](ResourceKind kind, std::uint32_t index, double size) {
       max_load.merge({Picoseconds{static_cast<std::int64_t>(size / port_rate)}, kind, index});
     };
-    const auto add_leaf_load = [&](ResourceKind kind, std::uint32_t leaf) {
+    // A cut that is narrower than the receiver's port delays the incast itself.
+    const auto add_cut_load = [&](ResourceKind kind, std::uint32_t index, Distance distance) {
+      const bool is_pod = distance == Distance::kFabric;
+      const double capacity = is_pod ? fabric.get_relative_rate(LinkTier::kCore) *
+                                           fabric.spine_count * fabric.core_count
+                                     : fabric.get_uplink_capacity();
+      const std::uint32_t leaf_count = is_pod ? topology.get_pod_leaf_count() : 1;
       double size = 0.0;
-      for (const NicId nic : topology.get_leaf_nics(leaf)) {
-        if (topology.get_location(nic).plane_mask == planes) {
-          size += sum_sizes(kind, nic);
+      for (std::uint32_t leaf = index * leaf_count; leaf < (index + 1) * leaf_count; ++leaf) {
+        for (const NicId nic : topology.get_leaf_nics(leaf)) {
+          if (topology.get_location(nic).plane_mask == planes) {
+            size += sum_sizes(kind, nic, distance, capacity < 1);
+          }
         }
       }
-      add_load(kind, leaf, size / fabric.spine_count);
+      add_load(kind, index, size / capacity);
     };
 
     add_load(ResourceKind::kNicInbound, receiver, sum_sizes(ResourceKind::kNicInbound, receiver));
@@ -134,10 +144,22 @@ class ObstacleFinder {
     }
     leaves.erase(topology.get_location(receiver).leaf);
     // With a link for each NIC, a leaf's links limit no NIC.
-    if (fabric.spine_count < fabric.nics_per_leaf && !leaves.empty()) {
-      add_leaf_load(ResourceKind::kLeafDownlinks, topology.get_location(receiver).leaf);
+    const std::uint32_t receiver_leaf = topology.get_location(receiver).leaf;
+    if (fabric.has_oversubscribed_leaves() && !leaves.empty()) {
+      add_cut_load(ResourceKind::kLeafDownlinks, receiver_leaf, Distance::kPod);
       for (const std::uint32_t leaf : leaves) {
-        add_leaf_load(ResourceKind::kLeafUplinks, leaf);
+        add_cut_load(ResourceKind::kLeafUplinks, leaf, Distance::kPod);
+      }
+    }
+    std::set<std::uint32_t> pods;
+    for (const std::uint32_t leaf : leaves) {
+      pods.insert(topology.get_pod(leaf));
+    }
+    pods.erase(topology.get_pod(receiver_leaf));
+    if (!pods.empty()) {
+      add_cut_load(ResourceKind::kPodDownlinks, topology.get_pod(receiver_leaf), Distance::kFabric);
+      for (const std::uint32_t pod : pods) {
+        add_cut_load(ResourceKind::kPodUplinks, pod, Distance::kFabric);
       }
     }
     return max_load;

@@ -16,14 +16,14 @@ constexpr double kMinOwedPacketCount = 100;
 
 Picoseconds compute_owing_delay(const LeafContext& context, const workload::PlannedWrite& write) {
   const Scenario& scenario = *context.scenario;
-  const bool is_local = is_local_connection(*context.topology, write.source, write.destination);
+  const Distance distance = context.topology->get_distance(write.source, write.destination);
   const auto payload_size =
       static_cast<std::uint32_t>(std::min<std::uint64_t>(write.size, scenario.transport.mtu));
   return std::max(
       scenario.fabric.get_unloaded_round_trip(),
-      get_round_trip(scenario.fabric, is_local) / 2 +
+      scenario.fabric.get_unloaded_round_trip(distance) / 2 +
           scenario.fabric.link_rate.compute_serialization_delay(payload_size + kHeaderSize) +
-          compute_forwarding_delay(scenario, payload_size, is_local));
+          compute_forwarding_delay(scenario, payload_size, distance, scenario.fabric.link_rate));
 }
 
 PacePeriod::Segment PacePeriod::find_segment(std::int64_t slot) const {

@@ -136,7 +136,8 @@ void BatchDecoder::validate_header(const transport::PacketHeader& header,
                                    const engine::Batch& batch) const {
   const std::uint32_t nic_count = model_.scenario.fabric.get_nic_count();
   SPRAY_CHECK(header.source < nic_count && header.destination < nic_count);
-  SPRAY_CHECK(model_.network.locate_nic(header.destination).leaf == batch.destination_leaf);
+  SPRAY_CHECK(model_.network.locate_nic(header.destination).leaf == batch.destination_leaf ||
+              model_.scenario.fabric.has_pods());
 }
 
 void BatchDecoder::validate_batch(const engine::Batch& batch) const {

@@ -130,10 +130,10 @@ class StripeFormat {
   static constexpr unsigned kMemberDelayWidth = 28;
 
   // The distance between the first NICs of consecutive leaves, or 0 if a leaf's NICs are not
-  // consecutive.
+  // consecutive, or a batch can be for the owner of core links.
   static std::uint32_t get_nic_stride(const engine::Model& model) {
     const FabricConfig& fabric = model.scenario.fabric;
-    return fabric.cabling == Cabling::kSequential ? fabric.nics_per_leaf : 0;
+    return fabric.cabling == Cabling::kSequential && !fabric.has_pods() ? fabric.nics_per_leaf : 0;
   }
 
   static unsigned get_index_width(std::uint32_t count) {

@@ -11,7 +11,7 @@ const data = JSON.parse(document.getElementById("data").textContent, (key, value
 const {setup, packets} = data;
 const slowestStep = data.step_details.find(({step}) => step === data.slowest_step);
 
-const TIER_NAMES = ["leaf uplinks", "spine ports", "leaf downlinks"];
+const TIER_NAMES = ["leaf uplinks", "spine ports", "leaf downlinks", "spine uplinks", "core ports"];
 
 function getHost(nic) {
   return Math.floor(nic / setup.nics_per_host);
@@ -27,7 +27,8 @@ function showHeader() {
     [
       `${formatCount(setup.hosts, "host")}, ${formatCount(setup.hosts * setup.nics_per_host, "NIC")}`,
       `${formatCount(setup.planes, "plane")} of ${formatCount(setup.leaves, "leaf", "leaves")} and ` +
-        `${formatCount(setup.spines, "spine")} at ${formatRate(setup.link_bits_per_second)}`,
+        `${formatCount(setup.spines * setup.pods, "spine")} at ${formatRate(setup.link_bits_per_second)}`,
+      ...(setup.pods > 1 ? [`${setup.pods} pods, ${formatCount(setup.spines * setup.cores, "core")} a plane`] : []),
       `${setup.path_label} labels, ${setup.path_selection} paths, ` +
         `${setup.congestion_control} congestion control`,
       formatCount(setup.fault_count, "fault"),
@@ -201,7 +202,7 @@ function showWrites() {
 function showMaps() {
   const {tiers, fault_losses: faultLosses, leaves_per_column: leavesPerColumn} = data.maps;
   const container = document.getElementById("maps");
-  setSelector("tier-selector", ["all switch ports", ...TIER_NAMES], 0, (index) => {
+  setSelector("tier-selector", ["all switch ports", ...TIER_NAMES.slice(0, tiers.length)], 0, (index) => {
     const selectedTiers = index === 0 ? tiers : [tiers[index - 1]];
     const combineTiers = (key, combine) =>
       faultLosses.map((_, cell) =>

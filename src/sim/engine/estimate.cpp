@@ -273,7 +273,8 @@ double estimate_bin_count(const Model& model, NicId nic) {
   const workload::TrafficPlan& plan = model.environment.plan;
   const workload::TrafficLoad load = plan.compute_incoming_load({&nic, 1});
   const double port_count = config.nic_ports == NicPorts::kAllPlanes ? config.plane_count : 1;
-  const double oversubscription = std::max(1.0, 1.0 * config.nics_per_leaf / config.spine_count);
+  const double oversubscription =
+      std::max(1.0, config.nics_per_leaf / config.get_uplink_capacity());
   const auto busy_time =
       load.packet_count * oversubscription / port_count * model.network.full_packet_duration;
   // A write that waits for another may have a bin of its own.

@@ -18,8 +18,8 @@ constexpr std::size_t kBatchGroupSize = 16;
 
 constexpr std::size_t kMaxIdleMessageCount = 1024;
 
-constexpr std::array<Hop, metrics::kPortTierCount> kTierHops = {Hop::kLeafToSpine,
-                                                                Hop::kSpineToLeaf, Hop::kLeafToNic};
+constexpr std::array<Hop, metrics::kLeafPortTierCount> kTierHops = {
+    Hop::kLeafToSpine, Hop::kSpineToLeaf, Hop::kLeafToNic};
 
 // A total order, so that the recorder sees the same sequence on every partition.
 bool is_earlier_loss(const fabric::LossNotice& left, const fabric::LossNotice& right) {
@@ -41,6 +41,9 @@ void prefetch_batch_pages(std::span<const Batch* const> batches) {
 }
 
 metrics::LinkId make_link_id(const fabric::Link& link) {
+  if (fabric::is_core_hop(link.hop)) {
+    return metrics::make_core_link(link.plane, {link.peer, link.pod, link.core});
+  }
   return fabric::is_nic_hop(link.hop) ? metrics::make_nic_link(link.plane, link.peer)
                                       : metrics::make_fabric_link(link.plane, link.leaf, link.peer);
 }
@@ -55,7 +58,8 @@ Leaf::Leaf(const Model& model, std::uint32_t leaf)
                 model.environment.bounds_cache, leaf),
       nics_(model.environment, leaf, recorder_),
       links_(model.network, leaf),
-      nic_stage_(links_, nics_, recorder_, window_duration_ / 2) {
+      nic_stage_(links_, nics_, recorder_, window_duration_ / 2),
+      core_stage_(links_, window_duration_) {
   const Picoseconds hop_delay = model.network.get_hop_delay(Hop::kNicToLeaf);
   horizon_offsets_ = {window_duration_ + hop_delay, 2 * hop_delay,
                       window_duration_ / 2 + hop_delay};
@@ -118,6 +122,7 @@ void Leaf::receive_packets(const Batch& batch, Workspace& workspace) {
 
 void Leaf::finish_receiving(bool runs_window, Workspace& workspace) {
   finish_streaming();
+  core_stage_.take_arrivals(workspace.remote_packets);
   if (!runs_window) {
     std::vector<fabric::SwitchPorts>& spines = get_ports(PortTier::kSpine);
     for (std::size_t plane = 0; plane < spines.size(); ++plane) {
@@ -164,7 +169,7 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   const Picoseconds half_window = window_duration_ / 2;
   // New arrivals come after the stage's last horizon, by up to a window, a serialization delay and
   // the hardware's delays.
-  const Picoseconds arrival_duration = window_duration_ + model_->network.full_packet_duration +
+  const Picoseconds arrival_duration = window_duration_ + model_->network.max_packet_duration +
                                        model_->scenario.fabric.switch_latency +
                                        model_->scenario.hardware.get_max_hop_delay();
   PrefetchQueue& prefetch_queue = workspace.ports.prefetch_queue;
@@ -224,11 +229,19 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
     run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), window_duration_, packets,
               {&packets, 1});
     uplinks[plane].mark_stripes(stripes);
-    workspace.batch_builder.add_packets(packets, stripes);
+    send_packets(packets, workspace);
   }
-  workspace.batch_builder.add_packets(workspace.delayed_packets, stripes);
+  send_packets(workspace.delayed_packets, workspace);
+  core_stage_.run_window(start_time, workspace);
   links_.mark_deferred_packets();
   record_fault_events();
+}
+
+void Leaf::send_packets(fabric::Buffer<Packet>& packets, Workspace& workspace) {
+  if (model_->scenario.fabric.has_pods()) {
+    route_to_cores(packets, links_);
+  }
+  workspace.batch_builder.add_packets(packets, links_.stripes);
 }
 
 void Leaf::select_faults(const fabric::WindowFaults& faults, Workspace& workspace) {
@@ -250,6 +263,8 @@ void Leaf::release_deferred_packets(Workspace& workspace) {
   links_.release_deferred_packets([&](const Packet& packet, fabric::Stage stage) {
     if (stage == fabric::Stage::kSpine) {
       workspace.delayed_packets.push_back(packet);
+    } else if (stage >= fabric::Stage::kCore) {
+      core_stage_.release_packet(packet, stage, workspace);
     } else if (stage == fabric::Stage::kNic) {
       workspace.nic_arrivals[packet.port / fabric::kNicBlockSize].push_back(packet);
     } else {
@@ -288,17 +303,11 @@ metrics::ResultChunk Leaf::end_step(Picoseconds next_start_time) {
   nics_.finish_step();
   for (std::size_t tier = 0; tier < kTierCount; ++tier) {
     for (std::uint32_t plane = 0; plane < ports_[tier].size(); ++plane) {
-      const fabric::PortCounters counters = ports_[tier][plane].take_counters();
-      if (counters != fabric::PortCounters{}) {
-        recorder_.record_ports(plane, static_cast<PortTier>(tier),
-                               {.trimmed_packets = counters.trimmed_packets,
-                                .dropped_data_packets = counters.dropped_data_packets,
-                                .dropped_headers = counters.dropped_headers,
-                                .dropped_control_packets = counters.dropped_control_packets,
-                                .peak_queue_size = counters.peak_queue_size});
-      }
+      recorder_.record_ports(plane, static_cast<PortTier>(tier),
+                             ports_[tier][plane].take_counters());
     }
   }
+  core_stage_.record_counters(recorder_);
   return recorder_.end_step(next_start_time);
 }
 
@@ -317,7 +326,8 @@ std::span<const Batch> Leaf::emit_batches(Workspace& workspace, Outbox* outbox) 
 }
 
 RoundStatus Leaf::get_status() const {
-  Picoseconds next_event_time = nic_stage_.get_next_event_time();
+  Picoseconds next_event_time =
+      std::min(nic_stage_.get_next_event_time(), core_stage_.get_next_event_time());
   // An event at `time` is due in the first window whose start plus `offset` is beyond it.
   const auto add_event = [&](Picoseconds time, Picoseconds offset) {
     if (time != kNever) {
@@ -344,7 +354,7 @@ RoundStatus Leaf::get_status() const {
 
 template <typename Archive>
 void Leaf::visit_members(Archive& archive) {
-  archive(recorder_, nics_, links_, nic_stage_, loss_notices_);
+  archive(recorder_, nics_, links_, nic_stage_, core_stage_, loss_notices_);
   for (std::vector<fabric::SwitchPorts>& tier : ports_) {
     for (fabric::SwitchPorts& ports : tier) {
       archive(ports);

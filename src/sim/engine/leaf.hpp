@@ -8,6 +8,7 @@
 
 #include "analysis/metrics/leaf_recorder.hpp"
 #include "base/archive.hpp"
+#include "sim/engine/core_stage.hpp"
 #include "sim/engine/model.hpp"
 #include "sim/engine/nic_stage.hpp"
 #include "sim/engine/round.hpp"
@@ -16,8 +17,8 @@
 
 namespace spray::engine {
 
-// Everything that one leaf index owns: its NICs, its leaf switch in each plane, and the spine ports
-// that point at it. Its members refer to each other.
+// Everything that one leaf index owns: its NICs, its leaf switch in each plane, the spine ports
+// that point at it, and a share of the core links. Its members refer to each other.
 //
 // A round is: start_receiving, receive_batches, finish_receiving, the call that the
 // command names, and emit_batches, all with the same workspace.
@@ -63,7 +64,7 @@ class Leaf {
   void visit_state(ArchiveReader& archive);
 
  private:
-  static constexpr std::size_t kTierCount = metrics::kPortTierCount;
+  static constexpr std::size_t kTierCount = metrics::kLeafPortTierCount;
 
   template <typename Archive>
   void visit_members(Archive& archive);
@@ -73,6 +74,8 @@ class Leaf {
   }
   void receive_stripes(const Batch& batch, Workspace& workspace);
   void receive_packets(const Batch& batch, Workspace& workspace);
+  // Takes `packets`, which have left the uplinks.
+  void send_packets(fabric::Buffer<fabric::Packet>& packets, Workspace& workspace);
   void select_faults(const fabric::WindowFaults& faults, Workspace& workspace);
   void release_deferred_packets(Workspace& workspace);
   void deliver_loss_notices(Picoseconds end);
@@ -86,6 +89,7 @@ class Leaf {
   nic::LeafNics nics_;
   fabric::LeafLinks links_;
   NicStage nic_stage_;
+  CoreStage core_stage_;
   std::array<std::vector<fabric::SwitchPorts>, kTierCount> ports_;  // By tier, then plane.
   std::vector<fabric::LossNotice> loss_notices_;                    // Not yet delivered.
   std::array<Outbox, 2> outboxes_;

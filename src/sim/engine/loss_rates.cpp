@@ -19,6 +19,9 @@ double estimate_crossing_count(FaultTarget target, const Topology& topology) {
       return kRouteLinkCount / topology.get_leaf_count();
     case FaultTarget::kSpine:
       return 2.0 / config.spine_count;
+    case FaultTarget::kCore:
+    case FaultTarget::kCoreLink:
+      return 2.0 / config.spine_count / config.core_count;
     case FaultTarget::kFabricLink:
       return 2.0 / config.spine_count / topology.get_leaf_count();
     default:

@@ -28,18 +28,24 @@ struct Model {
   LossRates loss_rates;  // For the memory estimate; without added faults.
 };
 
-// Leaves exchange packets once a window. Windows start at multiples of this duration, which is at
-// most the latency between NICs on different leaves.
-inline Picoseconds get_window_duration(const FabricConfig& config) {
+// At most the latency between NICs on different leaves.
+inline Picoseconds get_max_window_duration(const FabricConfig& config) {
   return 4 * config.link_delay + 2 * config.switch_latency;
+}
+
+// Leaves exchange packets once a window. Windows start at multiples of this duration. A packet
+// between pods takes one more round, which its two core links must cover.
+inline Picoseconds get_window_duration(const FabricConfig& config) {
+  const Picoseconds core_latency = 2 * (config.get_delay(LinkTier::kCore) + config.switch_latency);
+  return std::min(get_max_window_duration(config), config.has_pods() ? core_latency : kNever);
 }
 
 // A window looks up the link states before its start plus this duration. Packets that arrive
 // later are set aside, and RoundStatus::committed_time covers any later state that it reads.
 inline Picoseconds get_lookahead(const Scenario& scenario) {
-  return 3 * get_window_duration(scenario.fabric) + scenario.hardware.get_max_hop_delay() +
-         scenario.fabric.link_rate.compute_serialization_delay(scenario.transport.mtu +
-                                                               kHeaderSize);
+  return 3 * get_max_window_duration(scenario.fabric) + scenario.hardware.get_max_hop_delay() +
+         scenario.fabric.get_min_rate().compute_serialization_delay(scenario.transport.mtu +
+                                                                    kHeaderSize);
 }
 
 }  // namespace spray::engine

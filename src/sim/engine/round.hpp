@@ -41,10 +41,11 @@ struct RoundStatus {
 
 // What one leaf sends to another in one round. Not empty, and at most one for each pair of leaves.
 //
-// The packets are on their way to a spine: `port` is the spine index, and `key` holds the time of
-// arrival there, within 140 s of the window. `stripe` indexes `stripes`, here and in `attachments`.
-// A stripe with an attachment has exactly one packet, flagged kHasAttachment. The order of the
-// elements of each span does not affect the results; a leaf emits `packets` sorted by `stripe`.
+// The packets are on their way to a spine, whose core links the destination owns if they are
+// flagged kTransit: `port` is the spine index, and `key` holds the time of arrival there, within
+// 140 s of the window. `stripe` indexes `stripes`, here and in `attachments`. A stripe with an
+// attachment has exactly one packet, flagged kHasAttachment. The order of the elements of each span
+// does not affect the results; a leaf emits `packets` sorted by `stripe`.
 struct Batch {
   std::uint32_t source_leaf = 0;
   std::uint32_t destination_leaf = 0;

@@ -24,6 +24,8 @@ struct Workspace {
   fabric::PlaneBuffers local_packets;                        // From a NIC to a downlink.
   std::vector<fabric::Buffer<fabric::Packet>> nic_arrivals;  // By block of NICs.
   fabric::Buffer<fabric::Packet> delayed_packets;            // Released towards the spines.
+  fabric::Buffer<fabric::Packet> core_arrivals;
+  fabric::Buffer<fabric::Packet> core_departures;
   fabric::Buffer<std::uint32_t> stripe_indices;
   fabric::Buffer<NicTask> nic_tasks;
   NicPrefetcher nic_prefetcher;

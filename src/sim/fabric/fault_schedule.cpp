@@ -16,6 +16,10 @@ constexpr std::uint64_t make_target_key(FaultTarget target, std::uint32_t plane,
          std::uint64_t{spine} << 32 | node;
 }
 
+constexpr std::uint32_t get_core_link_index(std::uint32_t pod, std::uint32_t core) {
+  return pod * kMaxCorePortCount + core;
+}
+
 std::uint64_t get_target_key(const Fault& fault) {
   switch (fault.target) {
     case FaultTarget::kFabricLink:
@@ -27,7 +31,12 @@ std::uint64_t get_target_key(const Fault& fault) {
     case FaultTarget::kLeaf:
       return make_target_key(fault.target, fault.plane, fault.leaf, 0);
     case FaultTarget::kSpine:
-      return make_target_key(fault.target, fault.plane, 0, fault.spine);
+      return make_target_key(fault.target, fault.plane, fault.pod, fault.spine);
+    case FaultTarget::kCoreLink:
+      return make_target_key(fault.target, fault.plane, get_core_link_index(fault.pod, fault.core),
+                             fault.spine);
+    case FaultTarget::kCore:
+      return make_target_key(fault.target, fault.plane, fault.core, fault.spine);
     case FaultTarget::kPlane:
       return make_target_key(fault.target, fault.plane, 0, 0);
     case FaultTarget::kHost:
@@ -38,11 +47,18 @@ std::uint64_t get_target_key(const Fault& fault) {
 
 // The keys of the four targets that contain `link`.
 std::array<std::uint64_t, 4> get_target_keys(const Link& link) {
+  if (is_core_hop(link.hop)) {
+    return {make_target_key(FaultTarget::kPlane, link.plane, 0, 0),
+            make_target_key(FaultTarget::kSpine, link.plane, link.pod, link.peer),
+            make_target_key(FaultTarget::kCore, link.plane, link.core, link.peer),
+            make_target_key(FaultTarget::kCoreLink, link.plane,
+                            get_core_link_index(link.pod, link.core), link.peer)};
+  }
   const bool is_nic_link = is_nic_hop(link.hop);
   return {make_target_key(FaultTarget::kPlane, link.plane, 0, 0),
           make_target_key(FaultTarget::kLeaf, link.plane, link.leaf, 0),
           is_nic_link ? make_target_key(FaultTarget::kNic, 0, link.peer, 0)
-                      : make_target_key(FaultTarget::kSpine, link.plane, 0, link.peer),
+                      : make_target_key(FaultTarget::kSpine, link.plane, link.pod, link.peer),
           is_nic_link
               ? make_target_key(FaultTarget::kNicLink, link.plane, link.peer, 0)
               : make_target_key(FaultTarget::kFabricLink, link.plane, link.leaf, link.peer)};
@@ -61,7 +77,10 @@ bool is_signalled(const Fault& fault) { return is_outage(fault) && !fault.is_sil
 
 // Whether the target of `fault`, which affects a link of `hop`, contains the switch that feeds it.
 bool contains_feeding_switch(const Fault& fault, Hop hop) {
-  const FaultTarget feeder = hop == Hop::kSpineToLeaf ? FaultTarget::kSpine : FaultTarget::kLeaf;
+  FaultTarget feeder = hop == Hop::kCoreToSpine ? FaultTarget::kCore : FaultTarget::kLeaf;
+  if (hop == Hop::kSpineToLeaf || hop == Hop::kSpineToCore) {
+    feeder = FaultTarget::kSpine;
+  }
   return hop != Hop::kNicToLeaf && (fault.target == feeder || fault.target == FaultTarget::kPlane);
 }
 
@@ -92,7 +111,7 @@ FaultSchedule::FaultSchedule(const Topology& topology, std::span<const Fault> fa
     : topology_(&topology),
       seed_(hash_values(seed, 0x6661756c74)),
       max_packet_duration_(
-          topology.get_config().link_rate.compute_serialization_delay(kMaxWireSize)) {
+          topology.get_config().get_min_rate().compute_serialization_delay(kMaxWireSize)) {
   for (const Fault& fault : faults) {
     add_fault(fault);
   }
@@ -101,10 +120,8 @@ FaultSchedule::FaultSchedule(const Topology& topology, std::span<const Fault> fa
 void FaultSchedule::add_fault(const Fault& fault) {
   faults_by_target_[get_target_key(fault)].push_back(static_cast<std::uint32_t>(faults_.size()));
   faults_.push_back(fault);
-  const LinkRate nominal_rate = topology_->get_config().link_rate;
-  const bool is_slower = fault.kind == FaultKind::kDegrade &&
-                         fault.bits_per_second < nominal_rate.get_bits_per_second();
-  rates_.push_back(is_slower ? LinkRate{fault.bits_per_second} : nominal_rate);
+  rates_.push_back(fault.kind == FaultKind::kDegrade ? LinkRate{fault.bits_per_second}
+                                                     : topology_->get_config().link_rate);
   max_packet_duration_ =
       std::max(max_packet_duration_, rates_.back().compute_serialization_delay(kMaxWireSize));
 }
@@ -118,6 +135,11 @@ bool FaultSchedule::affects_leaf(const Fault& fault, std::uint32_t leaf) const {
     case FaultTarget::kNic:
       return topology_->get_location(fault.nic).leaf == leaf;
     case FaultTarget::kSpine:
+      return fault.pod == topology_->get_pod(leaf) ||
+             topology_->get_core_owner(fault.spine) == leaf;
+    case FaultTarget::kCoreLink:
+    case FaultTarget::kCore:
+      return topology_->get_core_owner(fault.spine) == leaf;
     case FaultTarget::kPlane:
       return true;
     case FaultTarget::kHost:
@@ -129,13 +151,18 @@ bool FaultSchedule::affects_leaf(const Fault& fault, std::uint32_t leaf) const {
 bool FaultSchedule::affects_hop(const Fault& fault, Hop hop, std::uint32_t plane) {
   switch (fault.target) {
     case FaultTarget::kFabricLink:
+      return fault.plane == plane && get_tier(hop) == LinkTier::kUplink;
     case FaultTarget::kSpine:
       return fault.plane == plane && !is_nic_hop(hop);
+    case FaultTarget::kCoreLink:
+    case FaultTarget::kCore:
+      return fault.plane == plane && is_core_hop(hop);
     case FaultTarget::kNicLink:
       return fault.plane == plane && is_nic_hop(hop);
     case FaultTarget::kNic:
       return is_nic_hop(hop);
     case FaultTarget::kLeaf:
+      return fault.plane == plane && !is_core_hop(hop);
     case FaultTarget::kPlane:
       return fault.plane == plane;
     case FaultTarget::kHost:
@@ -220,8 +247,9 @@ bool FaultSchedule::preserves_timing(FaultSpan faults) const {
 
 Transmission FaultSchedule::compute_transmission(FaultSpan faults, const Link& link,
                                                  Picoseconds start, std::uint32_t wire_size) const {
-  Transmission result{.duration =
-                          topology_->get_config().link_rate.compute_serialization_delay(wire_size)};
+  Transmission result{.duration = topology_->get_config()
+                                      .get_rate(get_tier(link.hop))
+                                      .compute_serialization_delay(wire_size)};
   for (const std::uint32_t index : faults) {
     const Fault& fault = faults_[index];
     if (!is_in_effect(fault, start)) {
@@ -229,7 +257,7 @@ Transmission FaultSchedule::compute_transmission(FaultSpan faults, const Link& l
     }
     // No two transmissions on a link start at the same instant, so each has its own draw.
     const std::uint64_t draw =
-        hash_values(seed_ + index,
+        hash_values(seed_ + index + (std::uint64_t{get_core_link_index(link.pod, link.core)} << 32),
                     make_target_key(static_cast<FaultTarget>(link.hop), link.plane, link.peer, 0) ^
                         std::uint64_t{link.leaf} << 24,
                     start.count());

@@ -47,7 +47,7 @@ class FaultSchedule {
 
   [[nodiscard]] std::span<const Fault> get_faults() const { return faults_; }
 
-  // Whether the target of `fault` includes a link of leaf index `leaf`, in any plane.
+  // Whether the target of `fault` includes a link that leaf index `leaf` owns, in any plane.
   [[nodiscard]] bool affects_leaf(const Fault& fault, std::uint32_t leaf) const;
   // Whether the target of `fault` includes a link of `hop` in `plane`.
   [[nodiscard]] static bool affects_hop(const Fault& fault, Hop hop, std::uint32_t plane);
@@ -89,7 +89,7 @@ class FaultSchedule {
   const Topology* topology_;
   std::uint64_t seed_;
   std::vector<Fault> faults_;
-  std::vector<LinkRate> rates_;  // For each fault, the rate of its links while it is active.
+  std::vector<LinkRate> rates_;  // For each degrade fault, the most that its links carry.
   std::unordered_map<std::uint64_t, FaultList> faults_by_target_;
   Picoseconds max_packet_duration_;
 };

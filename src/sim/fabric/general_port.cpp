@@ -11,6 +11,7 @@ namespace spray::fabric {
 Picoseconds GeneralPort::run_port(const Context& context, PortArrivals arrivals, HeldLanes& held) {
   context_ = context;
   config_ = &context.links->network->config;
+  timing_ = &context.links->network->get_timing(context.link.hop);
   data_.clear();
   trimmed_.clear();
   control_.clear();
@@ -55,12 +56,12 @@ Picoseconds GeneralPort::run_port(const Context& context, PortArrivals arrivals,
 [[gnu::flatten]] void GeneralPort::apply_faults(const Context& context,
                                                 std::span<const Packet> departures) {
   context_ = context;
-  const Network& network = *context.links->network;
+  const Network::TierTiming& timing = context.links->network->get_timing(context.link.hop);
   for (const Packet& packet : departures) {
     const Picoseconds start_time =
         get_time(packet) - context.link_delay -
-        ((packet.flags & PacketFlags::kFullSize) != 0 ? network.full_packet_duration
-                                                      : network.header_duration);
+        ((packet.flags & PacketFlags::kFullSize) != 0 ? timing.full_packet_duration
+                                                      : timing.header_duration);
     LeafLinks::Result result = context.links->transmit_packet(packet, context.link, context.faults,
                                                               start_time, start_time);
     for (const LeafLinks::Arrival& arrival : result.get_arrivals()) {
@@ -149,7 +150,7 @@ inline void GeneralPort::send_packet(const Packet& packet) {
   LeafLinks& links = *context_.links;
   Picoseconds& idle_time = context_.port->idle_time;
   if (context_.faults.empty() && (packet.flags & PacketFlags::kTraced) == 0) {
-    idle_time += config_->link_rate.compute_serialization_delay(links.get_wire_size(packet));
+    idle_time += timing_->rate.compute_serialization_delay(links.get_wire_size(packet));
     route_packet({packet, idle_time + context_.link_delay});
     return;
   }

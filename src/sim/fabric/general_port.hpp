@@ -93,6 +93,7 @@ class GeneralPort {
 
   Context context_{};
   const FabricConfig* config_ = nullptr;
+  const Network::TierTiming* timing_ = nullptr;
   PacketQueue data_;
   PacketQueue trimmed_;
   PacketQueue control_;

@@ -19,7 +19,7 @@ class CableDelays {
 
   [[nodiscard]] bool is_zero() const { return spread_ == Picoseconds{0}; }
 
-  // `port` is the downlink or the spine index.
+  // `port` is the downlink, the spine index or the core port.
   [[nodiscard]] Picoseconds draw_delay(std::uint32_t port) const {
     return DurationRange{.max = spread_}.draw_duration(mix_bits(seed_ + port));
   }
@@ -98,7 +98,8 @@ class HardwareDelays {
 
   // The two directions of a link share a cable.
   [[nodiscard]] CableDelays get_cables(Hop hop, std::uint32_t plane, std::uint32_t leaf) const {
-    return {hash_values(cable_seed_, is_nic_hop(hop), plane, leaf), get_cable_spread(hop)};
+    return {hash_values(cable_seed_, is_core_hop(hop) ? 2 : int{is_nic_hop(hop)}, plane, leaf),
+            get_cable_spread(hop)};
   }
 
   // Of the data stripe with `header`, which the transport emits at `time`.

@@ -22,6 +22,7 @@ HopEvent make_instant_event(const Link& link, HopOutcome outcome, Picoseconds ti
 LeafLinks::LeafLinks(const Network& shared_network, std::uint32_t leaf_index)
     : network(&shared_network),
       leaf(leaf_index),
+      pod_(network->topology.get_pod(leaf)),
       plane_stride_(network->config.nic_ports == NicPorts::kOnePlane ? network->config.nics_per_leaf
                                                                      : 0),
       nics_by_slot_(network->config.nics_per_leaf +
@@ -33,10 +34,15 @@ LeafLinks::LeafLinks(const Network& shared_network, std::uint32_t leaf_index)
 }
 
 Link LeafLinks::get_link(Hop hop, std::uint32_t plane, std::uint32_t port) const {
+  if (is_core_hop(hop)) {
+    return make_core_link(network->topology, hop, plane,
+                          network->topology.get_core_link(leaf, port));
+  }
   return {.hop = hop,
           .plane = plane,
           .leaf = leaf,
-          .peer = is_nic_hop(hop) ? nics_by_slot_[port + plane * plane_stride_] : port};
+          .peer = is_nic_hop(hop) ? nics_by_slot_[port + plane * plane_stride_] : port,
+          .pod = is_nic_hop(hop) ? 0 : pod_};
 }
 
 void LeafLinks::select_plane_faults(Hop hop, std::uint32_t plane, FaultList& result) const {

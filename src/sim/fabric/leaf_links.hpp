@@ -14,7 +14,7 @@
 namespace spray::fabric {
 
 // Where a packet arrives next. In the order of Hop, for a packet that leaves its leaf.
-enum class Stage : std::uint8_t { kUplink, kSpine, kDownlink, kNic };
+enum class Stage : std::uint8_t { kUplink, kSpine, kDownlink, kNic, kCore, kFarSpine };
 
 // An untrimmed data packet that a fault destroyed or corrupted on `link`.
 struct LossEvent {
@@ -34,7 +34,9 @@ struct Crossing {
 constexpr bool has_crossings(const Fault& fault, Hop hop) {
   switch (fault.target) {
     case FaultTarget::kSpine:
-      return hop == Hop::kSpineToLeaf;
+      return hop == Hop::kSpineToLeaf || hop == Hop::kSpineToCore;
+    case FaultTarget::kCore:
+      return hop == Hop::kCoreToSpine;
     case FaultTarget::kLeaf:
     case FaultTarget::kPlane:
       return hop == Hop::kLeafToNic;
@@ -72,7 +74,7 @@ class LeafLinks {
   // `shared_network` must outlive the links.
   LeafLinks(const Network& shared_network, std::uint32_t leaf_index);
 
-  // The link of downlink or spine index `port`.
+  // The link of downlink, spine index or core port `port`.
   [[nodiscard]] Link get_link(Hop hop, std::uint32_t plane, std::uint32_t port) const;
 
   [[nodiscard]] std::uint32_t get_wire_size(const Packet& packet) const {
@@ -157,6 +159,7 @@ class LeafLinks {
   [[nodiscard]] bool has_intact_data(const Packet& packet) const;
   void trace_packet(const Packet& packet, HopEvent event, bool had_intact_data) const;
 
+  std::uint32_t pod_;
   std::uint32_t plane_stride_;
   std::vector<NicId> nics_by_slot_;       // By downlink, plus `plane_stride_` times the plane.
   std::vector<DeferredPacket> deferred_;  // A min-heap by time.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <mutex>
 #include <vector>
@@ -24,7 +25,7 @@ class Network {
 
   // As Topology::get_location, without its cache miss where NICs attach in id order.
   [[nodiscard]] NicLocation locate_nic(NicId nic) const {
-    if (config.nic_ports != NicPorts::kAllPlanes || config.cabling != Cabling::kSequential) {
+    if (!has_sequential_nics_) {
       return topology.get_location(nic);
     }
     const std::uint32_t port = nic % config.nics_per_leaf;
@@ -56,6 +57,14 @@ class Network {
                                     : select_live_uplink(hash, leaf, plane, candidate_faults, time);
   }
 
+  // The core that a packet with `label` takes from `spine` of `pod` in `plane`, where it arrives at
+  // `time`. An entropy label selects it as it does an uplink. With source routes the whole header
+  // does, so that each spine's stripes are sprayed over its cores.
+  [[nodiscard]] std::uint32_t select_core(const transport::PacketHeader& header,
+                                          std::uint32_t label, std::uint32_t plane,
+                                          std::uint32_t spine, std::uint32_t pod,
+                                          Picoseconds time) const;
+
   [[nodiscard]] bool is_traced(const transport::PacketHeader& header) const {
     return trace_.observer && std::minmax(header.source, header.destination) ==
                                   std::minmax(trace_.source, trace_.destination);
@@ -65,7 +74,8 @@ class Network {
   // From the end of a transmission on `hop` to the packet's arrival at the next port or NIC, with
   // the shortest cable.
   [[nodiscard]] Picoseconds get_hop_delay(Hop hop) const {
-    return config.link_delay + (hop == Hop::kLeafToNic ? Picoseconds{0} : config.switch_latency);
+    return config.get_delay(get_tier(hop)) +
+           (hop == Hop::kLeafToNic ? Picoseconds{0} : config.switch_latency);
   }
 
   // The same for `link`, with its own cable.
@@ -73,17 +83,30 @@ class Network {
     if (hardware.get_cable_spread(link.hop) == Picoseconds{0}) {
       return get_hop_delay(link.hop);
     }
-    const std::uint32_t port = is_nic_hop(link.hop) ? locate_nic(link.peer).port : link.peer;
+    std::uint32_t port = is_nic_hop(link.hop) ? locate_nic(link.peer).port : link.peer;
+    if (is_core_hop(link.hop)) {
+      port = topology.get_core_port({link.peer, link.pod, link.core});
+    }
     return get_hop_delay(link.hop) +
            hardware.get_cables(link.hop, link.plane, link.leaf).draw_delay(port);
+  }
+
+  struct TierTiming {
+    LinkRate rate;
+    Picoseconds full_packet_duration;
+    Picoseconds header_duration;
+  };
+  [[nodiscard]] const TierTiming& get_timing(Hop hop) const {
+    return timings_[static_cast<std::size_t>(get_tier(hop))];
   }
 
   const Topology& topology;
   const FabricConfig config;
   const std::uint32_t mtu;
   const bool has_entropy_labels;
-  const Picoseconds full_packet_duration;
+  const Picoseconds full_packet_duration;  // These two are of a NIC link.
   const Picoseconds header_duration;
+  const Picoseconds max_packet_duration;  // Of a full packet on the slowest tier.
   const HardwareDelays hardware;
   const EcnMarker ecn;
   FaultSchedule faults;
@@ -94,6 +117,9 @@ class Network {
                                                  std::uint32_t plane, FaultSpan candidate_faults,
                                                  Picoseconds time) const;
 
+  bool has_sequential_nics_;
+  bool sprays_cores_;
+  std::array<TierTiming, 3> timings_;
   std::uint64_t seed_;
   TraceOptions trace_;
   mutable std::mutex trace_mutex_;

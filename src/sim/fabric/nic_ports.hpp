@@ -49,10 +49,20 @@ class NicPortGroup {
     const transport::PacketHeader& header = request.stripe->header;
     const OutgoingStripe stripe = add_stripe(request, links);
     PlaneBuffers& outputs = stripe.is_local ? downlinks : uplinks;
-    PlaneMask planes = send_on_healthy_links(request, stripe, links, outputs);
+    // The spine hashes a member's label again, to select a core.
+    const Topology& topology = links.network->topology;
+    const bool keeps_labels =
+        request.member_labels != nullptr && links.network->config.has_pods() &&
+        topology.get_distance(header.source, header.destination) == Distance::kFabric;
+    PlaneMask planes =
+        keeps_labels ? header.plane_mask : send_on_healthy_links(request, stripe, links, outputs);
     for (; planes != 0; planes &= planes - 1) {
       const auto plane = static_cast<std::uint32_t>(std::countr_zero(planes));
       Packet packet = stripe.make_packet(plane);
+      if (keeps_labels) {
+        links.stripes.ensure_attachment(packet).label_change =
+            static_cast<std::uint16_t>(request.get_label(plane) ^ header.label);
+      }
       if (request.has_real_payload) {
         const auto payload = nic.read_payload(*request.stripe, get_member_index(header, plane));
         PayloadBytes& bytes = links.stripes.ensure_attachment(packet).payload;

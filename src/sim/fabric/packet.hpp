@@ -20,6 +20,7 @@ struct PacketFlags {
   static constexpr std::uint8_t kControl = 8;         // Queues in the control class.
   static constexpr std::uint8_t kHasAttachment = 16;  // Has its own stripe, with an Attachment.
   static constexpr std::uint8_t kTraced = 32;         // Every hop goes to the trace observer.
+  static constexpr std::uint8_t kTransit = 64;        // In a batch: its spine sends it to a core.
   static constexpr std::uint8_t kFullSize = 128;      // Not traced, with a payload of one MTU.
 };
 
@@ -50,7 +51,7 @@ struct Packet {
   std::uint32_t stripe;  // Index into the owner's table of stripes.
   std::uint8_t plane;
   std::uint8_t flags;  // PacketFlags bits.
-  std::uint16_t port;  // The spine index, or the downlink of the destination's leaf.
+  std::uint16_t port;  // The spine index, a core port, or the downlink of the destination's leaf.
 };
 static_assert(sizeof(Packet) == 16);
 
@@ -77,11 +78,12 @@ constexpr int get_field_shift(std::size_t offset) {
 struct Attachment {
   std::uint32_t stripe = 0;
   std::uint32_t flipped_bit = kNoFlippedBit;
-  PayloadBytes payload;  // Empty if the payload is synthetic or trimmed.
+  std::uint16_t label_change = 0;  // The XOR of the header's label and the member's own.
+  PayloadBytes payload;            // Empty if the payload is synthetic or trimmed.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(stripe, flipped_bit, payload);
+    archive(stripe, flipped_bit, label_change, payload);
   }
 };
 

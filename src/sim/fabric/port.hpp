@@ -27,11 +27,18 @@ struct PortArrivals {
 // What full buffers did to packets, since the last call of SwitchPorts::take_counters.
 struct PortCounters {
   std::uint64_t trimmed_packets = 0;
-  std::uint64_t dropped_data_packets = 0;
-  std::uint64_t dropped_headers = 0;
+  std::uint64_t dropped_data_packets = 0;  // With trimming off.
+  std::uint64_t dropped_headers = 0;       // Trimmed ones.
   std::uint64_t dropped_control_packets = 0;
   std::uint64_t peak_queue_size = 0;  // Bytes in one port's data class, since the start of the run.
 
+  void merge(const PortCounters& other) {
+    trimmed_packets += other.trimmed_packets;
+    dropped_data_packets += other.dropped_data_packets;
+    dropped_headers += other.dropped_headers;
+    dropped_control_packets += other.dropped_control_packets;
+    peak_queue_size = std::max(peak_queue_size, other.peak_queue_size);
+  }
   bool operator==(const PortCounters&) const = default;
 };
 

@@ -38,6 +38,9 @@ class StripeTable {
     return entries_[index].stripe;
   }
   [[nodiscard]] const std::uint32_t* get_targets() const { return targets_.data(); }
+  void set_target(std::uint32_t index, std::uint32_t target) { targets_[index] = target; }
+  // Returns a new entry with the same stripe and target.
+  [[nodiscard]] std::uint32_t copy_stripe(std::uint32_t index);
   // Whether so many headers are live that new ones will have left the cache before they are read.
   [[nodiscard]] bool exceeds_cache() const { return live_count_ >= 4096; }
   void prefetch_table_pages() const {
@@ -103,7 +106,6 @@ class StripeTable {
   }
 
   void grow_table();
-  [[nodiscard]] std::uint32_t copy_stripe(std::uint32_t index);
 
   std::vector<Entry> entries_;
   std::vector<std::uint32_t> targets_;

@@ -8,14 +8,17 @@
 
 namespace spray::fabric {
 
-constexpr std::uint32_t kMaxPortCount = std::max(kMaxSpineCount, kMaxNicsPerLeaf);
+constexpr std::uint32_t kMaxPortCount =
+    std::max({kMaxSpineCount, kMaxNicsPerLeaf, kMaxCorePortCount});
 
 SwitchPorts::SwitchPorts(const Network& network, Hop hop, std::uint32_t plane, std::uint32_t leaf)
     : hop_(hop),
       plane_(plane),
       ecn_multiplier_(network.ecn.get_multiplier(hop, plane)),
       cables_(network.hardware.get_cables(hop, plane, leaf)),
-      ports_(is_nic_hop(hop) ? network.config.nics_per_leaf : network.config.spine_count) {}
+      ports_(is_nic_hop(hop)    ? network.config.nics_per_leaf
+             : is_core_hop(hop) ? network.topology.count_core_ports(leaf)
+                                : network.config.spine_count) {}
 
 void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>& arrivals,
                             std::span<Buffer<Packet>> outputs, LeafLinks& links,

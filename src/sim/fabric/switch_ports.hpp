@@ -27,8 +27,8 @@ struct PortWorkspace {
   Buffer<std::uint32_t> faulty_ports;  // Ascending; the last is beyond every port.
 };
 
-// The egress ports of one hop, plane and leaf index: the uplinks or downlinks of a leaf switch, or
-// the spines' ports that point at it.
+// The egress ports of one hop, plane and leaf index: the uplinks or downlinks of a leaf switch,
+// the spines' ports that point at it, or one direction of the core links that it owns.
 //
 // A port keeps no queue between runs. The packets that wait at the horizon return to one flat list
 // and arrive again in the next run, at their original times, which rebuilds the same queues.

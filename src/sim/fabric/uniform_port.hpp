@@ -36,8 +36,10 @@ class UniformPort {
         kept_salt_mask_(parameters.hop == Hop::kLeafToNic ? network.hardware.get_nic_salt_mask()
                                                           : kSaltMask),
         ecn_multiplier_(parameters.ecn_multiplier),
-        data_duration_(network.full_packet_duration.count() << kSaltBitCount),
-        control_duration_(network.header_duration.count() << kSaltBitCount),
+        data_duration_(network.get_timing(parameters.hop).full_packet_duration.count()
+                       << kSaltBitCount),
+        control_duration_(network.get_timing(parameters.hop).header_duration.count()
+                          << kSaltBitCount),
         max_control_count_(network.config.control_buffer_size / kHeaderSize),
         full_wire_size_(network.mtu + kHeaderSize) {}
 

@@ -22,7 +22,7 @@ class VectorPort : public UniformPort {
 
   // Whether every time within the engine's lookahead, and 16 transmissions after it, is in range.
   [[nodiscard]] static bool supports_fabric(const Network& network) {
-    return 16 * (network.get_hop_delay(Hop::kNicToLeaf) + 2 * network.full_packet_duration) +
+    return 16 * (network.get_hop_delay(Hop::kNicToLeaf) + 2 * network.max_packet_duration) +
                2 * network.hardware.get_config().get_max_hop_delay() <
            Picoseconds{kMaxTime};
   }

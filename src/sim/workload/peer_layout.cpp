@@ -12,26 +12,25 @@ namespace spray::workload {
 namespace {
 
 // Fisher-Yates with stateless draws; the result of std::shuffle depends on the standard library.
-void shuffle_values(std::vector<std::uint32_t>& values, std::uint64_t seed) {
+void shuffle_values(std::span<std::uint32_t> values, std::uint64_t seed) {
   for (auto count = static_cast<std::uint32_t>(values.size()); count > 1; --count) {
     std::swap(values[count - 1], values[reduce_to_range(hash_values(seed, count), count)]);
   }
 }
 
-// Orders the block's hosts so that each run of `group_size` hosts is a group.
-std::vector<std::uint32_t> order_hosts(const TrafficBlock& block, std::uint32_t group_size,
-                                       std::uint64_t seed) {
-  const std::uint32_t host_count = block.hosts.get_host_count();
-  std::vector<std::uint32_t> hosts = block.hosts.list_hosts();
+// Orders the ascending `hosts` so that each run of `group_size` hosts is a group.
+void place_hosts(const TrafficBlock& block, std::uint32_t group_size, std::uint64_t seed,
+                 std::span<std::uint32_t> hosts) {
+  const auto host_count = static_cast<std::uint32_t>(hosts.size());
   if (block.placement == HostPlacement::kRandom) {
     shuffle_values(hosts, seed);
     // The transport serves peers in id order, which is then the order of their records in memory.
     for (std::uint32_t begin = 0; block.pattern == TrafficPattern::kAllToAll && begin < host_count;
          begin += group_size) {
-      std::ranges::sort(std::span(hosts).subspan(begin, std::min(group_size, host_count - begin)));
+      std::ranges::sort(hosts.subspan(begin, std::min(group_size, host_count - begin)));
     }
   } else if (block.placement == HostPlacement::kStrided) {
-    const std::vector<std::uint32_t> sorted_hosts = hosts;
+    const std::vector sorted_hosts(hosts.begin(), hosts.end());
     auto host = sorted_hosts.begin();
     const std::uint64_t span_size =
         block.stride == 0 ? host_count : std::uint64_t{block.stride} * group_size;
@@ -45,7 +44,20 @@ std::vector<std::uint32_t> order_hosts(const TrafficBlock& block, std::uint32_t 
     }
   }
   for (std::uint32_t begin = 0; block.is_reversed && begin < host_count; begin += group_size) {
-    std::ranges::reverse(std::span(hosts).subspan(begin, std::min(group_size, host_count - begin)));
+    std::ranges::reverse(hosts.subspan(begin, std::min(group_size, host_count - begin)));
+  }
+}
+
+std::vector<std::uint32_t> order_hosts(const TrafficBlock& block, const FabricConfig& fabric,
+                                       std::uint32_t group_size, std::uint64_t seed) {
+  std::vector<std::uint32_t> hosts = block.hosts.list_hosts();
+  const std::uint32_t scope_size =
+      fabric.host_count / (block.scope == TrafficScope::kPod ? fabric.pod_count : 1);
+  for (auto begin = hosts.begin(); begin != hosts.end();) {
+    const std::uint32_t index = *begin / scope_size;
+    const auto end = std::lower_bound(begin, hosts.end(), (index + 1) * scope_size);
+    place_hosts(block, group_size, index == 0 ? seed : hash_values(seed, index), {begin, end});
+    begin = end;
   }
   return hosts;
 }
@@ -130,7 +142,7 @@ PeerLayout::PeerLayout(const TrafficBlock& block, const Topology& topology, std:
     case TrafficPattern::kAllGather:
     case TrafficPattern::kReduceScatter:
       group_size_ = block.get_full_group_size();
-      hosts_ = order_hosts(block, group_size_, seed);
+      hosts_ = order_hosts(block, topology.get_config(), group_size_, seed);
       for (const std::uint32_t host : hosts_) {
         for (std::uint32_t index = 0; index < nics_per_host_; ++index) {
           members_.push_back(host * nics_per_host_ + index);

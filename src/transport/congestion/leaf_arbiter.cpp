@@ -179,7 +179,7 @@ LeafArbiter::Allocation LeafArbiter::allocate_links(const Profile& profile,
   // A measured rate varies, and omits the slots of retired routes.
   constexpr float kDemandMargin = 1.125F;
   const float capacity =
-      kUtilization * static_cast<float>(profile.topology->get_config().spine_count);
+      kUtilization * static_cast<float>(profile.topology->get_config().get_uplink_capacity());
   Allocation allocation = {0, ShareTable::kMinEqualShare * weight_sum / std::max(nic_count, 1.0F)};
   for (;;) {
     float free_capacity = capacity;
