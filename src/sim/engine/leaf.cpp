@@ -255,6 +255,7 @@ void Leaf::select_faults(const fabric::WindowFaults& faults, Workspace& workspac
   };
   links_.window_faults = {.active = select_own_faults(faults.active, workspace.active_faults),
                           .measured = select_own_faults(faults.measured, workspace.measured_faults),
+                          .begin = faults.begin,
                           .end = faults.end};
   nic_stage_.begin_window();
 }

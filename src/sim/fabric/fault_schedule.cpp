@@ -16,10 +16,6 @@ constexpr std::uint64_t make_target_key(FaultTarget target, std::uint32_t plane,
          std::uint64_t{spine} << 32 | node;
 }
 
-constexpr std::uint32_t get_core_link_index(std::uint32_t pod, std::uint32_t core) {
-  return pod * kMaxCorePortCount + core;
-}
-
 std::uint64_t get_target_key(const Fault& fault) {
   switch (fault.target) {
     case FaultTarget::kFabricLink:
@@ -255,12 +251,7 @@ Transmission FaultSchedule::compute_transmission(FaultSpan faults, const Link& l
     if (!is_in_effect(fault, start)) {
       continue;
     }
-    // No two transmissions on a link start at the same instant, so each has its own draw.
-    const std::uint64_t draw =
-        hash_values(seed_ + index + (std::uint64_t{get_core_link_index(link.pod, link.core)} << 32),
-                    make_target_key(static_cast<FaultTarget>(link.hop), link.plane, link.peer, 0) ^
-                        std::uint64_t{link.leaf} << 24,
-                    start.count());
+    const std::uint64_t draw = draw_transmission(get_link_seed(index, link), start);
     const bool is_hit = convert_to_unit_interval(draw) < fault.probability;
     if (is_outage(fault) || (fault.kind == FaultKind::kDrop && is_hit)) {
       result.loss_fault = std::min(result.loss_fault, index);

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/hash.hpp"
 #include "base/topology.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/fabric/link.hpp"
@@ -18,6 +19,10 @@ using FaultSpan = std::span<const std::uint32_t>;
 
 inline constexpr std::uint32_t kNoFault = std::numeric_limits<std::uint32_t>::max();
 inline constexpr std::uint32_t kNoFlippedBit = std::numeric_limits<std::uint32_t>::max();
+
+constexpr std::uint32_t get_core_link_index(std::uint32_t pod, std::uint32_t core) {
+  return pod * kMaxCorePortCount + core;
+}
 
 // A flap is in effect only while its link is down.
 bool is_in_effect(const Fault& fault, Picoseconds time);
@@ -73,6 +78,17 @@ class FaultSchedule {
   // The fate of a packet of `wire_size` bytes whose transmission on `link` starts at `start`.
   [[nodiscard]] Transmission compute_transmission(FaultSpan faults, const Link& link,
                                                   Picoseconds start, std::uint32_t wire_size) const;
+
+  // The draws of fault `index` on `link`: draw_transmission(the result, a transmission's start). No
+  // two transmissions on a link start at the same instant, so each has its own.
+  [[nodiscard]] std::uint64_t get_link_seed(std::uint32_t index, const Link& link) const {
+    return hash_values(seed_ + index + (std::uint64_t{get_core_link_index(link.pod, link.core)} << 32), (static_cast<std::uint64_t>(link.hop) << 56 |
+                                       std::uint64_t{link.plane} << 48 | link.peer) ^
+                                          std::uint64_t{link.leaf} << 24);
+  }
+  [[nodiscard]] static std::uint64_t draw_transmission(std::uint64_t link_seed, Picoseconds start) {
+    return hash_values(link_seed, start.count());
+  }
 
   // The fault that took down the switch that feeds `link` at some time in [`enqueue_time`,
   // `dequeue_time`], which empties its queues, or kNoFault.

@@ -49,6 +49,7 @@ constexpr bool has_crossings(const Fault& fault, Hop hop) {
 struct WindowFaults {
   FaultSpan active;    // FaultSchedule::find_active_faults, up to `end`.
   FaultSpan measured;  // A superset of `active`: the faults whose crossings are recorded.
+  Picoseconds begin;   // No transmission that is yet to be committed starts earlier.
   Picoseconds end;
 };
 

@@ -26,6 +26,7 @@ NicPortGroup::NicPortGroup(const Network& network, std::uint32_t leaf)
 }
 
 void NicPortGroup::begin_window(const LeafLinks& links) {
+  background_planes_ = 0;
   if (!has_faults_ && links.window_faults.measured.empty()) {
     return;
   }
@@ -34,7 +35,13 @@ void NicPortGroup::begin_window(const LeafLinks& links) {
   }
   for (std::uint32_t plane = 0; plane < plane_count_; ++plane) {
     links.select_plane_faults(Hop::kNicToLeaf, plane, plane_faults_[plane]);
+    background_losses_[plane] = BackgroundLoss(links, plane_faults_[plane]);
     for (const std::uint32_t index : plane_faults_[plane]) {
+      has_faults_ = true;
+      if (index == background_losses_[plane].get_fault_index()) {
+        background_planes_ |= PlaneMask{1} << plane;
+        continue;
+      }
       const Fault& fault = links.network->faults.get_faults()[index];
       std::span<PlaneMask> masks = faulty_planes_;
       if (fault.target == FaultTarget::kNic || fault.target == FaultTarget::kNicLink) {
@@ -43,9 +50,25 @@ void NicPortGroup::begin_window(const LeafLinks& links) {
       for (PlaneMask& mask : masks) {
         mask |= PlaneMask{1} << plane;
       }
-      has_faults_ = true;
     }
   }
+}
+
+PlaneMask NicPortGroup::find_background_hits(const SendRequest& request, PlaneMask planes,
+                                             Picoseconds ready_time, const LeafLinks& links) {
+  const Picoseconds* const idle_times = get_idle_times(request.nic_index);
+  PlaneMask hit_planes = 0;
+  visit_planes(planes, [&](std::uint32_t plane) {
+    const BackgroundLoss& loss = background_losses_[plane];
+    const std::uint64_t seed = links.network->faults.get_link_seed(
+        loss.get_fault_index(), {.hop = Hop::kNicToLeaf,
+                                 .plane = plane,
+                                 .leaf = links.leaf,
+                                 .peer = request.stripe->header.source});
+    hit_planes |= PlaneMask{loss.may_hit(seed, select_max_time(ready_time, idle_times[plane]))}
+                  << plane;
+  });
+  return hit_planes;
 }
 
 bool NicPortGroup::transmit_member(const Packet& packet, const SendRequest& request, double window,

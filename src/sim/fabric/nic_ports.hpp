@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "sim/fabric/background_loss.hpp"
 #include "sim/fabric/buffer.hpp"
 #include "sim/fabric/leaf_links.hpp"
 
@@ -125,6 +126,9 @@ class NicPortGroup {
   // of the others.
   PlaneMask send_on_healthy_links(const SendRequest& request, const OutgoingStripe& stripe,
                                   const LeafLinks& links, PlaneBuffers& outputs);
+  // Those of `planes` on which the background loss may destroy a member of `request`.
+  [[nodiscard]] PlaneMask find_background_hits(const SendRequest& request, PlaneMask planes,
+                                               Picoseconds ready_time, const LeafLinks& links);
   // Sends any member. Returns whether the port runs below the nominal rate.
   bool transmit_member(const Packet& packet, const SendRequest& request, double window,
                        const OutgoingStripe& stripe, LeafLinks& links, Buffer<Packet>& output);
@@ -132,12 +136,14 @@ class NicPortGroup {
   std::uint32_t plane_count_;
   std::uint32_t cable_stride_;  // 0 if all cables are equal, so that the NICs share one cache line.
   bool has_faults_ = false;
+  PlaneMask background_planes_ = 0;  // Those with a BackgroundLoss, which makes no link faulty.
   Picoseconds committed_time_{0};
   std::vector<Picoseconds> idle_times_;       // By NIC index, then plane.
   std::vector<CableDelay> cable_delays_;      // The same.
   std::vector<Picoseconds> fetch_end_times_;  // By NIC index. Empty without a NIC latency.
   std::vector<PlaneMask> faulty_planes_;  // By NIC index: the links with a fault in this window.
   std::array<FaultList, kMaxPlaneCount> plane_faults_;
+  std::array<BackgroundLoss, kMaxPlaneCount> background_losses_;
   FaultList link_faults_;
 };
 
@@ -195,9 +201,13 @@ inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
   const transport::PacketHeader& header = request.stripe->header;
   const Network& network = *links.network;
   const bool is_control = stripe.prototype.flags == PacketFlags::kControl;
-  const PlaneMask healthy_planes =
+  PlaneMask healthy_planes =
       (is_control ? header.plane_mask : stripe.full_size_planes) &
       ~(request.has_real_payload ? header.plane_mask : faulty_planes_[request.nic_index]);
+  if (background_planes_ != 0) [[unlikely]] {
+    healthy_planes ^= find_background_hits(request, healthy_planes & background_planes_,
+                                           stripe.ready_time, links);
+  }
   PlaneMask other_planes = header.plane_mask ^ healthy_planes;
 
   const Picoseconds ready_time = stripe.ready_time;

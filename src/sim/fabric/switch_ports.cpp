@@ -70,7 +70,11 @@ template <typename FastPort>
     Buffer<Packet>& output = run.outputs[output_index];
     if (run.lanes.front().index / 2 != *faulty_port) {
       fast_port.set_peak_queue_size(counters_.peak_queue_size);
+      const std::size_t first_index = output.size();
       run.lanes = run_fast_ports(fast_port, run, std::min(end_port, *faulty_port), output);
+      if (run.workspace->background_loss.get_fault_index() != kNoFault) [[unlikely]] {
+        apply_background_loss(run, output, first_index);
+      }
     }
     if (!run.lanes.empty() && run.lanes.front().index / 2 < end_port) {
       const std::uint32_t port_index = run.lanes.front().index / 2;
@@ -127,15 +131,48 @@ template <typename FastPort>
   return {lane, std::to_address(run.lanes.end())};
 }
 
+[[gnu::noinline]] void SwitchPorts::apply_background_loss(const Run& run, Buffer<Packet>& output,
+                                                          std::size_t first_index) const {
+  const Network& network = *run.links->network;
+  const BackgroundLoss loss = run.workspace->background_loss;
+  const std::uint32_t fault_index = loss.get_fault_index();
+  const Network::TierTiming& timing = network.get_timing(hop_);
+  const std::array durations = {timing.header_duration, timing.full_packet_duration};
+  const Picoseconds hop_delay = network.get_hop_delay(hop_);
+  const Picoseconds horizon = run.horizon;
+  Packet* packet = output.begin() + first_index;
+  Packet* end = output.end();
+  while (packet != end) {
+    const std::uint32_t port_index = packet->port;
+    const Link link = run.links->get_link(hop_, plane_, port_index);
+    const std::uint64_t seed = network.faults.get_link_seed(fault_index, link);
+    const Picoseconds link_delay = hop_delay + cables_.draw_delay(port_index);
+    do {
+      const Picoseconds start_time = get_key_time(packet->key, horizon) - link_delay -
+                                     durations[(packet->flags & PacketFlags::kFullSize) != 0];
+      if (loss.may_hit(seed, start_time) &&
+          run.links->transmit_packet(*packet, link, {&fault_index, 1}, start_time, start_time)
+                  .arrival_count == 0) [[unlikely]] {
+        end = std::copy(packet + 1, end, packet);
+      } else {
+        ++packet;
+      }
+    } while (packet != end && packet->port == port_index);
+  }
+  output.set_end(end);
+}
+
 void SwitchPorts::list_faulty_ports(std::span<const Lane> lanes, const LeafLinks& links,
                                     PortWorkspace& workspace) const {
   links.select_plane_faults(hop_, plane_, workspace.plane_faults);
   workspace.faulty_ports.clear();
-  for (; !workspace.plane_faults.empty() && !lanes.empty(); lanes = lanes.subspan(2)) {
+  workspace.background_loss = BackgroundLoss(links, workspace.plane_faults);
+  const std::uint32_t background_index = workspace.background_loss.get_fault_index();
+  for (; workspace.plane_faults.size() > (background_index != kNoFault ? 1 : 0) && !lanes.empty(); lanes = lanes.subspan(2)) {
     const std::uint32_t port_index = lanes.front().index / 2;
     const Link link = links.get_link(hop_, plane_, port_index);
     if (std::ranges::any_of(workspace.plane_faults, [&](std::uint32_t index) {
-          return FaultSchedule::affects_link(links.network->faults.get_faults()[index], link);
+          return index != background_index && FaultSchedule::affects_link(links.network->faults.get_faults()[index], link);
         })) {
       workspace.faulty_ports.push_back(port_index);
     }

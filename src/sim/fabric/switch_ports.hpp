@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/prefetch.hpp"
+#include "sim/fabric/background_loss.hpp"
 #include "sim/fabric/buffer.hpp"
 #include "sim/fabric/general_port.hpp"
 #include "sim/fabric/leaf_links.hpp"
@@ -24,6 +25,7 @@ struct PortWorkspace {
   Buffer<Packet> departures;  // Of one port, before its faults are applied.
   FaultList plane_faults;
   FaultList link_faults;
+  BackgroundLoss background_loss;  // Of `plane_faults`. It makes no port faulty.
   Buffer<std::uint32_t> faulty_ports;  // Ascending; the last is beyond every port.
 };
 
@@ -99,6 +101,8 @@ class SwitchPorts {
                                     Buffer<Packet>& output);
   // Runs the first port of `run.lanes`.
   void run_general_port(const Run& run, const GeneralPort::Context& context);
+  // Removes the packets that the background loss destroys from `output`, from `first_index` on.
+  void apply_background_loss(const Run& run, Buffer<Packet>& output, std::size_t first_index) const;
   void list_faulty_ports(std::span<const Lane> lanes, const LeafLinks& links,
                          PortWorkspace& workspace) const;
 
