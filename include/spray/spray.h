@@ -145,6 +145,20 @@ typedef struct spray_plane_evidence {
   uint64_t port_outages;     /* Times that the own port signalled link down. Not on UDP. */
 } spray_plane_evidence;
 
+/* A planned outage. A fabric link has a leaf and a spine, a NIC's link only a NIC, and a switch
+ * only its own index; the other coordinates are SPRAY_ANY. With none, it is the whole plane. */
+typedef struct spray_drain {
+  uint32_t plane;
+  uint32_t leaf; /* These three: simulated cluster only. */
+  uint32_t spine;
+  uint32_t nic;
+  uint64_t delay_ns;    /* Until the outage, up to SPRAY_MAX_DRAIN_NS. */
+  uint64_t duration_ns; /* The same limit. 0 cancels the earlier drains of the component. */
+} spray_drain;
+
+#define SPRAY_ANY UINT32_MAX
+#define SPRAY_MAX_DRAIN_NS UINT64_C(2592000000000000) /* 30 days. */
+
 /* Opens an endpoint. `options` may be NULL. */
 SPRAY_EXPORT spray_result spray_open_endpoint(const spray_options* options,
                                               spray_endpoint** endpoint);
@@ -206,6 +220,10 @@ SPRAY_EXPORT spray_result spray_poll_completions(spray_endpoint* endpoint,
  * of no writes, or else the library does within about a millisecond. If the process exits before
  * that without spray_close_endpoint, the write ends with SPRAY_WRITE_TIMEOUT. */
 SPRAY_EXPORT spray_result spray_defer_acknowledgements(spray_endpoint* endpoint);
+
+/* A hint: the endpoint sends no data through the component of `drain` during its outage, unless it
+ * has no other route. Tell every endpoint whose packets could cross the component. */
+SPRAY_EXPORT spray_result spray_plan_drain(spray_endpoint* endpoint, const spray_drain* drain);
 
 SPRAY_EXPORT spray_result spray_get_counters(spray_endpoint* endpoint, spray_counters* counters);
 

@@ -77,6 +77,10 @@ class Endpoint {
 
   void reset_peer(spray_peer peer) { check_result(spray_reset_peer(get_handle(), peer)); }
 
+  void plan_drain(const spray_drain& drain) {
+    check_result(spray_plan_drain(get_handle(), &drain));
+  }
+
   void post_writes(std::span<const spray_write> writes) {
     check_result(spray_post_writes(get_handle(), writes.data(), writes.size()));
   }

@@ -5,7 +5,7 @@
 #include "transport/profile.hpp"
 
 // The ArrivalOffsets of an ACK, with Profile::reports_arrival_offsets. With entropy labels they
-// fill `retired_links`, and with source routes they are compact offsets.
+// fill the LinkAdvertisement, and with source routes they are compact offsets.
 namespace spray::transport {
 
 // The members of a stripe whose outcome an ACK is the first to report.
@@ -29,9 +29,9 @@ struct MemberDelays {
 inline void insert_arrival_offsets(const Profile& profile, PacketHeader& header,
                                    const ArrivalOffsets& offsets) {
   if (profile.paths.has_member_labels) {
-    header.ack.advertisement.retired_links = std::bit_cast<std::array<LinkCode, 4>>(offsets);
+    header.ack.advertisement.links = std::bit_cast<LinkAdvertisement>(offsets);
   } else if (profile.balances_uplinks()) {
-    insert_compact_offsets(header, offsets);
+    header.ack.advertisement.links.compact_offsets = encode_compact_offsets(offsets);
   }
 }
 
@@ -41,23 +41,14 @@ inline void insert_arrival_offsets(const Profile& profile, PacketHeader& header,
                                                         float mean_delay) {
   const ArrivalOffsets offsets =
       profile.paths.has_member_labels
-          ? std::bit_cast<ArrivalOffsets>(header.ack.advertisement.retired_links)
-          : extract_compact_offsets(header);
+          ? std::bit_cast<ArrivalOffsets>(header.ack.advertisement.links)
+          : decode_compact_offsets(header.ack.advertisement.links.compact_offsets);
   const std::uint64_t offset_unit = std::uint64_t{1} << profile.arrival_offset_shift;
   const std::uint64_t mean_offset =
       sum_offsets(offsets) * offset_unit / std::max(count_bits(header.ack.arrived), 1U);
   return {.first_delay = mean_delay - static_cast<float>(mean_offset),
           .offset_unit = static_cast<float>(offset_unit),
           .offsets = offsets};
-}
-
-// The advertisement of the ACK `header`, without offsets of either encoding.
-[[nodiscard]] inline PathAdvertisement extract_advertisement(const Profile& profile,
-                                                             const PacketHeader& header) {
-  PathAdvertisement advertisement = header.ack.advertisement;
-  advertisement.retired_links = profile.paths.has_member_labels ? kEmptyAdvertisement.retired_links
-                                                                : extract_retired_links(header);
-  return advertisement;
 }
 
 }  // namespace spray::transport

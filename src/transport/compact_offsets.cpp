@@ -19,29 +19,19 @@ constexpr auto kCodes = [] {
 
 }  // namespace
 
-void insert_compact_offsets(PacketHeader& header, const ArrivalOffsets& offsets) {
-  std::array<LinkCode, 4>& links = header.ack.advertisement.retired_links;
-  if (links[2] != kNoLink) {
-    return;
-  }
+std::uint32_t encode_compact_offsets(const ArrivalOffsets& offsets) {
   std::uint32_t codes = 0;
   for (std::uint32_t index = 0; index < kMaxStripeSize; ++index) {
     codes |= std::uint32_t{kCodes[offsets[index]]} << (kCodeBits * index);
   }
-  links[2] = static_cast<LinkCode>(codes);
-  links[3] = static_cast<LinkCode>(codes >> 16);
-  header.flags |= HeaderFlags::kHasCompactOffsets;
+  return codes;
 }
 
-ArrivalOffsets extract_compact_offsets(const PacketHeader& header) {
+ArrivalOffsets decode_compact_offsets(std::uint32_t codes) {
   ArrivalOffsets offsets{};
-  if ((header.flags & HeaderFlags::kHasCompactOffsets) != 0) {
-    const std::array<LinkCode, 4>& links = header.ack.advertisement.retired_links;
-    std::uint32_t codes = links[2] | std::uint32_t{links[3]} << 16;
-    for (std::uint8_t& offset : offsets) {
-      offset = static_cast<std::uint8_t>((codes & kMaxCode) * (codes & kMaxCode));
-      codes >>= kCodeBits;
-    }
+  for (std::uint8_t& offset : offsets) {
+    offset = static_cast<std::uint8_t>((codes & kMaxCode) * (codes & kMaxCode));
+    codes >>= kCodeBits;
   }
   return offsets;
 }

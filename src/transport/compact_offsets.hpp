@@ -2,23 +2,10 @@
 
 #include "transport/packet.hpp"
 
-// ArrivalOffsets in a source-routed ACK: their square roots, 4 bits each, in the last two entries
-// of `retired_links`.
+// ArrivalOffsets in a source-routed ACK: their square roots, 4 bits each.
 namespace spray::transport {
 
-// Does nothing if `header` advertises more than two links.
-void insert_compact_offsets(PacketHeader& header, const ArrivalOffsets& offsets);
-
-// All 0 if `header` has no offsets.
-[[nodiscard]] ArrivalOffsets extract_compact_offsets(const PacketHeader& header);
-
-// The links that the ACK `header` advertises, without the offsets.
-[[nodiscard]] inline std::array<LinkCode, 4> extract_retired_links(const PacketHeader& header) {
-  std::array<LinkCode, 4> links = header.ack.advertisement.retired_links;
-  if ((header.flags & HeaderFlags::kHasCompactOffsets) != 0) [[unlikely]] {
-    links[2] = links[3] = kNoLink;
-  }
-  return links;
-}
+[[nodiscard]] std::uint32_t encode_compact_offsets(const ArrivalOffsets& offsets);
+[[nodiscard]] ArrivalOffsets decode_compact_offsets(std::uint32_t codes);
 
 }  // namespace spray::transport

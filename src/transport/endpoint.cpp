@@ -36,6 +36,7 @@ std::uint32_t Endpoint::post_write(const WriteRequest& request, Picoseconds now)
   SPRAY_CHECK(request.size <= kMaxWriteSize &&
               request.remote_offset + request.size >= request.size);
   const std::uint32_t incarnation = sender_.post_write(nic_, health_, request, now);
+  health_.record_post(*nic_.profile, now);
   if (request.exchange_round != 0 && nic_.profile->orders_exchanges()) {
     receiver_.get_slot_arbiter().record_post(nic_, health_.get_receive_planes(nic_),
                                              request.exchange_round, sender_.get_lookahead(), now);
@@ -60,6 +61,7 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
       break;
     case PacketKind::kProbeReply:
       sender_.handle_probe_reply(nic_, health_, header, member.plane, now);
+      receiver_.announce_paths(nic_, health_, now);
       break;
     case PacketKind::kDemand:
       if ((header.flags & HeaderFlags::kIsSlot) == 0 || !nic_.profile->orders_exchanges()) {
@@ -73,6 +75,7 @@ SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, M
       break;
     default:
       health_.handle_link_packet(nic_, header, now);
+      receiver_.announce_paths(nic_, health_, now);
   }
 }
 
@@ -103,8 +106,8 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
     report_leaf_demands(now);
   }
 
-  if (health_.get_test_deadline() <= now) [[unlikely]] {
-    health_.run_tests(nic_, now);
+  if (health_.get_next_deadline() <= now) [[unlikely]] {
+    health_.run_deadlines(nic_, now);
   }
   if (leaf_arbiter_.get_reply_time() <= now) {
     leaf_arbiter_.send_replies(nic_, now);
@@ -152,7 +155,7 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
     if (const PlaneMask planes = receiver_.take_silent_planes(); planes != 0) [[unlikely]] {
       health_.record_silent_ports(nic_, planes, now);
     }
-    receiver_.announce_planes(nic_, health_, now);
+    receiver_.announce_paths(nic_, health_, now);
     receiver_.announce_grants(nic_, health_, now);
   }
   update_deadline();
@@ -193,7 +196,9 @@ void Endpoint::reset() {
   restarted.nic_.up_planes = nic_.up_planes;
   restarted.nic_.counters = nic_.counters;
   restarted.nic_.ports = nic_.ports;
+  restarted.health_.take_drains(health_);
   *this = std::move(restarted);
+  update_deadline();
 }
 
 bool Endpoint::is_placed(const PacketHeader& header, std::uint32_t member_index) const {

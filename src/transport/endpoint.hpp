@@ -20,8 +20,8 @@ namespace spray::transport {
 // The driver passes each input with a time that never decreases. Whenever get_next_deadline() is
 // not later than the current time, it calls poll_stripe until that returns false, and sends each
 // member on its plane's port in FIFO order. Completions can appear after any call that takes `now`.
-// An endpoint with nothing outstanding has no deadline once its loss tests have ended; a new one
-// allocates nothing.
+// An endpoint with nothing outstanding has no deadline once its probes have ended, but that of
+// the scan before its next step; a new one allocates nothing.
 class Endpoint {
  public:
   // `profile` must outlive the endpoint.
@@ -67,6 +67,14 @@ class Endpoint {
 
   // Takes the link-state signal of the NIC's own port in `plane`.
   void handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now);
+
+  // Takes a planned outage. One that ends at its start cancels those of its component. Requires a
+  // plane of the profile.
+  void add_drain(const Drain& drain, Picoseconds now) {
+    health_.add_drain(nic_, drain, now);
+    sender_.wake_ports();
+    update_deadline();
+  }
 
   // Takes backpressure: the port in `plane` is busy until `idle_time`. Needed only when a port
   // runs below the profile's link rate; the endpoint paces itself at that rate.
@@ -137,8 +145,14 @@ class Endpoint {
   // kNever if no timer is set. A value in the past means now.
   [[nodiscard]] Picoseconds get_next_deadline() const { return next_deadline_; }
 
+  // Whether nothing is outstanding. There can still be the deadline of a scan or a drain.
+  [[nodiscard]] bool is_idle() const {
+    return next_deadline_ == health_.get_wake_time() && !sender_.has_open_writes();
+  }
+
   // A crash: drops connections, regions, writes and completions, and reports none of them. Keeps
-  // the counters, the link signals and the incarnation counter, and increments the boot count.
+  // the counters, the link signals, the drains and the incarnation counter, and increments the boot
+  // count.
   void reset();
   // Peers learn the boot count together with the keys, and pass it in WriteRequest. It starts at 0.
   [[nodiscard]] std::uint32_t get_boot_count() const { return receiver_.get_boot_count(); }
@@ -254,7 +268,7 @@ inline bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
 [[gnu::always_inline]] inline void Endpoint::update_deadline() {
   other_deadline_ = std::min({sender_.get_next_timer_time(), sender_.get_next_send_time(),
                               leaf_arbiter_.get_reply_time(), held_probes_.get_next_deadline(),
-                              health_.get_test_deadline()});
+                              health_.get_next_deadline()});
   update_receiver_deadline();
 }
 

@@ -34,7 +34,7 @@ enum class PacketKind : std::uint8_t {
   kProbe,       // Tests a route. Needs no connection.
   kProbeReply,  // Returns on the probe's route.
   kLossReport,  // To the arbiter of a fabric link: a packet was lost on a route through it.
-  kLinkNotice,  // From the arbiter to the NICs of its leaf: retire the link.
+  kLinkNotice,  // From the arbiter to the NICs of its leaf: the link's state.
   kDemand,      // To a LeafArbiter or a SlotArbiter, or its reply.
 };
 
@@ -45,16 +45,16 @@ struct HeaderFlags {
   static constexpr std::uint8_t kHasImmediate = 0x10;      // Data.
   static constexpr std::uint8_t kTrimmedAtLastHop = 0x20;  // ACK.
   static constexpr std::uint8_t kHasNewBytes = 0x40;  // ACK: an arrived member was no duplicate.
-  static constexpr std::uint8_t kHasCompactOffsets = 0x80;  // ACK: see compact_offsets.hpp.
   // Probe reply: `incarnation` and `sequence` are the receiver's, as in an ACK.
   static constexpr std::uint8_t kHasCumulativeSequence = 0x80;
   static constexpr std::uint8_t kHasCongestionAge = 0x40;  // Probe reply.
-  static constexpr std::uint8_t kIsRouteDown =
-      0x80;  // Loss report or notice: no probe is answered.
-  static constexpr std::uint8_t kIsLossConfirmed =
-      0x40;                                              // Notice: the link has failed a loss test.
-  static constexpr std::uint8_t kIsLinkRestored = 0x20;  // Notice: the link has passed one.
-  static constexpr std::uint8_t kRequestsPause = 0x80;   // Probe of a silent peer: see DataPause.
+  static constexpr std::uint8_t kIsRouteDown = 0x80;       // Loss report: no probe is answered.
+  static constexpr std::uint8_t kIsLinkQuery = 0x40;       // Loss report: only asks for a notice.
+  static constexpr std::uint8_t kIsLinkRetired = 0x80;     // Notice.
+  static constexpr std::uint8_t kIsLinkLossy = 0x40;       // Notice: in use, with a penalty.
+  // Loss report: asks a peer for its leaf's retired links. Notice: has LinkListFields.
+  static constexpr std::uint8_t kIsLinkList = 0x20;
+  static constexpr std::uint8_t kRequestsPause = 0x80;  // Probe of a silent peer: see DataPause.
   // Probe of a silent peer: the reply goes on up to kMaxStripeSize planes, or on two of a host.
   static constexpr std::uint8_t kRequestsCopies = 0x40;
   static constexpr std::uint8_t kRequestsHeldReply = 0x20;  // Probe: see HeldProbes.
@@ -70,23 +70,21 @@ struct HeaderFlags {
   static constexpr std::uint8_t kHasHighPriority = 0x40;  // Data and query.
 };
 
-// A link between a spine and a leaf that the context implies: the plane in the upper 5 bits and
-// the spine in the lower 11.
+// A link between a spine and a leaf that the context implies: spine * plane count + plane.
 using LinkCode = std::uint16_t;
-inline constexpr LinkCode kNoLink = 0xffff;
-inline constexpr std::uint32_t kLinkSpineBits = 11;
-inline constexpr std::uint32_t kLinkSpineMask = (1U << kLinkSpineBits) - 1;
 
-constexpr LinkCode encode_link(std::uint32_t plane, std::uint32_t spine) {
-  return static_cast<LinkCode>((plane << kLinkSpineBits) | (spine & kLinkSpineMask));
-}
+// The retired links of a NIC's leaf. See LinkDirectory.
+struct LinkAdvertisement {
+  std::uint16_t digest;
+  LinkCode latest_link;           // The last to be retired or restored, or the only one.
+  std::uint32_t compact_offsets;  // See arrival_offsets.hpp.
+};
 
 // The paths into a NIC that it has retired, as advertised to its senders.
 struct PathAdvertisement {
   PlaneMask retired_planes;
-  std::array<LinkCode, 4> retired_links;  // Of its leaf; unused entries are kNoLink and come last.
+  LinkAdvertisement links;
 };
-inline constexpr PathAdvertisement kEmptyAdvertisement = {0, {kNoLink, kNoLink, kNoLink, kNoLink}};
 
 inline constexpr int kWriteSizeBitCount = 37;
 inline constexpr int kBootCountBitCount = 11;
@@ -131,8 +129,7 @@ struct AckFields {
   std::uint8_t last_member : 4;   // The index of the latest one to arrive.
   std::uint8_t trim_share;        // Of the recent packets from all senders, in 1/255.
   std::uint8_t leaf_plane_count;  // ShareFields::plane_count of the receiver.
-  // With PathTraits::has_member_labels no link is retired, and `retired_links` holds
-  // ArrivalOffsets.
+  // With PathTraits::has_member_labels no link is retired, and `links` holds ArrivalOffsets.
   PathAdvertisement advertisement;
 
   // The time from this ACK's arrival to the retransmission of `trimmed`.
@@ -185,7 +182,15 @@ struct LinkFields {
   std::uint32_t plane;
   std::uint32_t spine;
   NicId near_nic;          // Report: the route's end on the arbiter's leaf.
-  std::uint32_t far_leaf;  // The leaf at the route's other end; in a notice of a link, its own.
+  std::uint32_t far_leaf;  // The leaf at the route's other end; in a notice, its own.
+};
+
+// All retired links of the source's leaf from `first` to `last`, sorted.
+struct LinkListFields {
+  LinkCode first;
+  LinkCode last;
+  std::uint16_t count;
+  std::array<LinkCode, 13> links;
 };
 
 // What a NIC asks of its leaf's fabric links in one direction.
@@ -246,6 +251,7 @@ struct PacketHeader {
     QueryFields query;
     ProbeFields probe;
     LinkFields link;
+    LinkListFields link_list;
     DemandFields demands;
     ShareFields shares;
     SlotFields slot;

@@ -541,23 +541,32 @@ void Receiver::reserve_retransmission_slot(const NicContext& nic, const PendingA
 }
 
 // Each of many senders has its next ACK many round trips later. Until then it would send into a
-// dead port, or leave a repaired one idle.
+// dead port, or leave a repaired one idle. An idle receiver's senders have none before their next
+// write, so they get two copies.
 void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Picoseconds now) {
   const Profile& profile = *nic.profile;
   if (announcement_slot_ == kNoIndex) {
-    if (now < next_announcement_time_) {
+    const PathAdvertisement advertisement = health.get_advertisement(nic);
+    announced_digest_ = advertisement.links.digest;
+    is_announcing_to_all_ = senders_.get_sender_count() == 0;
+    if (!is_announcing_to_all_ &&
+        (now < next_announcement_time_ || advertisement.retired_planes == announced_planes_)) {
       return;
     }
-    announced_planes_ = health.get_advertised_planes(nic);
-    if (!profile.is_fabric() || !senders_.has_many_senders(profile)) {
+    announced_planes_ = advertisement.retired_planes;
+    if (!profile.is_fabric() || !(is_announcing_to_all_ || senders_.has_many_senders(profile))) {
       return;
     }
     next_announcement_time_ = now + profile.probe_interval;
     announcement_slot_ = 0;
   }
   while (const std::optional<NicId> source = connections_.find_next_key(announcement_slot_)) {
-    if (connections_.find(*source)->sender.share.is_active) {
-      send_announcement(nic, health, *source, {nic.location.plane_mask, nic.draw_label()}, now);
+    if (is_announcing_to_all_ || connections_.find(*source)->sender.share.is_active) {
+      const PlaneMask planes = nic.location.plane_mask;
+      for (int count = is_announcing_to_all_ ? 2 : 1; count != 0; --count) {
+        send_announcement(nic, health, *source,
+                          {planes, health.draw_usable_label(nic, {.leaf = kNoIndex}, planes)}, now);
+      }
       return;
     }
   }

@@ -84,9 +84,12 @@ class Receiver {
 
   // The ports that have stopped receiving data since the last call.
   [[nodiscard]] PlaneMask take_silent_planes() { return std::exchange(silent_planes_, 0); }
-  // After a port is retired or restored, each call queues an ACK for one more active sender.
-  void announce_planes(NicContext& nic, const PathHealth& health, Picoseconds now) {
-    if (health.get_advertised_planes(nic) != announced_planes_ || announcement_slot_ != kNoIndex)
+  // After a port or a link is retired or restored, each call queues an ACK for one more sender that
+  // would not learn it soon.
+  void announce_paths(NicContext& nic, const PathHealth& health, Picoseconds now) {
+    if (const PathAdvertisement advertisement = health.get_advertisement(nic);
+        advertisement.retired_planes != announced_planes_ ||
+        advertisement.links.digest != announced_digest_ || announcement_slot_ != kNoIndex)
         [[unlikely]] {
       queue_announcement(nic, health, now);
     }
@@ -117,7 +120,8 @@ class Receiver {
   void visit_state(Archive& archive) {
     archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
             next_expiry_time_, trim_share_, mark_share_, next_ack_plane_, announced_planes_,
-            announcement_slot_, next_announcement_time_, reduced_senders_, port_weights_);
+            announced_digest_, is_announcing_to_all_, announcement_slot_, next_announcement_time_,
+            reduced_senders_, port_weights_);
     archive(rejections_, started_writes_, boot_count_, slots_, retransmission_slots_,
             silent_planes_, high_priority_time_, parity_);
     has_rejections_ = !rejections_.is_empty();
@@ -228,6 +232,8 @@ class Receiver {
   float trim_share_ = 0;  // Moving averages over the packets of all senders.
   float mark_share_ = 0;  // Of those that arrived; only without trimming.
   PlaneMask announced_planes_ = 0;
+  std::uint16_t announced_digest_ = 0;
+  bool is_announcing_to_all_ = false;
   std::uint32_t announcement_slot_ = kNoIndex;  // In `connections_`, while announcing.
   Picoseconds next_announcement_time_{0};
   RingQueue<NicId> reduced_senders_;  // Those with RateGranter::Entry::has_reduced_grant.

@@ -47,8 +47,8 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
       connection.awaits_first_ack && (ack.trimmed != 0 || ack.arrived == 0);
   connection.leaf_plane_count = ack.leaf_plane_count;
   connection.paths.has_many_senders = ack.sender_count > PeerPaths::kFewSenderCount;
-  const PlaneMask earlier_planes = connection.paths.advertisement.retired_planes;
-  connection.paths.advertisement = extract_advertisement(*nic.profile, header);
+  const PlaneMask earlier_planes = connection.paths.advertised_planes;
+  health.record_advertisement(nic, connection.paths, header, now);
   // The rotations that skip a plane merge with those at the next. Many senders would soon be in
   // step, and overload one plane after the other.
   if (ack.advertisement.retired_planes != earlier_planes) [[unlikely]] {
@@ -161,8 +161,9 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
 void Sender::handle_announcement(NicContext& nic, std::uint32_t connection_index,
                                  const AckFields& ack, Picoseconds now) {
   const Profile& profile = *nic.profile;
-  if (profile.grants_rates && profile.bandwidth_delay_product / ack.share_divisor.decode() >
-                                  get_window_size(profile, connection_index)) {
+  if (profile.grants_rates && !connections_[connection_index].writes.is_empty() &&
+      profile.bandwidth_delay_product / ack.share_divisor.decode() >
+          get_window_size(profile, connection_index)) {
     update_send_limit(
         nic, connection_index,
         {.send_time = now, .sender_count = ack.sender_count, .grant_divisor = ack.share_divisor},

@@ -72,7 +72,7 @@ Picoseconds Sender::begin_port_wait(const NicContext& nic, SendConnection& conne
   // The backlog of a degraded port can outlast the reason to avoid the other planes. Without
   // packets in flight, no ACK would replace an advertisement that only throttled them.
   if (connection.flight.packet_count == 0) {
-    connection.paths.advertisement.retired_planes = 0;
+    connection.paths.advertised_planes = 0;
   }
   return std::min(wait, std::clamp(connection.liveness.get_backoff(now), profile.round_trip,
                                    profile.hold_down_time));
@@ -561,6 +561,7 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
                         ? kNoIndex
                         : lost_stripe->label,
       .peer_count = rounds_.get_first() == connection_index ? 1 : count_sending_connections(),
+      .nic_backlog = scheduler_.get_backlog_sum(),
       .paced_stripe_count = 0,
       .is_congested =
           congestion_.visit([](const auto& controller) { return controller.is_congested(); }),

@@ -38,6 +38,31 @@ struct WriteRequest {
   std::uint32_t peer_boot_count = 0;  // That of the destination when it registered `key`.
 };
 
+// A fabric link has a leaf and a spine, a NIC's link only a NIC, and a switch only its own index.
+// With none, it is the whole plane.
+struct DrainedComponent {
+  static constexpr std::uint32_t kAny = UINT32_MAX;
+
+  std::uint32_t plane;
+  std::uint32_t leaf = kAny;
+  std::uint32_t spine = kAny;
+  NicId nic = kAny;
+
+  bool operator==(const DrainedComponent&) const = default;
+};
+
+// An operator's hint that a component will be down from `start` to `end`, which may be kNever.
+struct Drain {
+  DrainedComponent component;
+  Picoseconds start;
+  Picoseconds end;
+
+  [[nodiscard]] Drain shift_times(Picoseconds delay) const {
+    return {component, start + std::min(delay, kNever - start),
+            end + std::min(delay, kNever - end)};
+  }
+};
+
 enum class WriteStatus : std::uint8_t {
   kOk,
   kTimeout,      // The peer did not answer for TransportConfig::timeout.

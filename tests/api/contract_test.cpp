@@ -35,6 +35,30 @@ class ContractTest : public testing::Test {
   spray_peer peer_ = sender_.connect_to(receiver_);
 };
 
+TEST_F(ContractTest, SendsNoDataOnADrainedPlaneUntilTheDrainIsCancelled) {
+  const auto count_packets = [&] {
+    EXPECT_EQ(sender_.complete_write(make_prefix_write(0, kMemorySize)), SPRAY_WRITE_OK);
+    return sender_.endpoint.get_plane_evidence().at(1).sent_packets;
+  };
+  spray_drain drain = {1, SPRAY_ANY, SPRAY_ANY, SPRAY_ANY, 0, SPRAY_MAX_DRAIN_NS};
+  sender_.endpoint.plan_drain(drain);
+  EXPECT_EQ(count_packets(), 0);
+
+  drain.duration_ns = 0;
+  sender_.endpoint.plan_drain(drain);
+  count_packets();
+  EXPECT_GT(count_packets(), 0);
+}
+
+TEST_F(ContractTest, RefusesAnInvalidDrain) {
+  for (const spray_drain& drain :
+       {spray_drain{8, SPRAY_ANY, SPRAY_ANY, SPRAY_ANY, 0, 1},
+        spray_drain{0, 0, SPRAY_ANY, 0, 0, 1},
+        spray_drain{0, SPRAY_ANY, SPRAY_ANY, SPRAY_ANY, SPRAY_MAX_DRAIN_NS + 1, 1}}) {
+    EXPECT_THROW(sender_.endpoint.plan_drain(drain), Error);
+  }
+}
+
 TEST_F(ContractTest, ReportsBothCompletionsOfWriteWithImmediate) {
   sender_.endpoint.post_write(make_prefix_write(0, kMemorySize, 0xfedcba98));
 

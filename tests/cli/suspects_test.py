@@ -373,7 +373,7 @@ class SlowSuspectsTest(SuspectsTestCase):
             expected = {
                 format_component(fault)
                 for fault, result in zip(faults, results, strict=True)
-                if result["lost_packets"] >= 10
+                if result["lost_packets"] >= 5
             }
             self.assertGreater(len(expected), 20)
             self.assertEqual(expected.difference(*groups.values()), set())

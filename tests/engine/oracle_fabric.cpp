@@ -81,12 +81,12 @@ void OracleFabric::schedule_arrival(const Link& link, WholePacket packet, Picose
   } else if (link.hop == Hop::kLeafToSpine || link.hop == Hop::kCoreToSpine) {
     next = fabric::make_uplink(topology, Hop::kSpineToLeaf, link.plane, next.leaf, link.peer);
   } else if (next.leaf != link.leaf) {
-    next = fabric::make_uplink(
-        topology, Hop::kLeafToSpine, link.plane, link.leaf,
-        model_->network.has_entropy_labels
-            ? model_->network.select_uplink(model_->network.hash_flow(header, packet.label),
-                                            link.leaf, link.plane, all_faults_, time)
-            : packet.label);
+    next = fabric::make_uplink(topology, Hop::kLeafToSpine, link.plane, link.leaf,
+                               model_->network.has_entropy_labels
+                                   ? model_->network.select_uplink(
+                                         model_->network.hash_flow(header, packet.label), link.leaf,
+                                         header.destination, link.plane, all_faults_, time)
+                                   : packet.label);
   }
   events_->push_event({time, EventKind::kPortArrival, next, packet});
 }

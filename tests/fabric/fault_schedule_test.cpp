@@ -94,8 +94,8 @@ TEST(NetworkTest, EntropyLeavesOutOnlyUplinksThatAreSignalledDown) {
   const FaultList faults = {0, 1};
   std::array<int, 4> flow_counts{};
   for (std::uint64_t flow = 0; flow < 30'000; ++flow) {
-    const std::uint32_t before = network.select_uplink(mix_bits(flow), 2, 1, faults, 9us);
-    const std::uint32_t after = network.select_uplink(mix_bits(flow), 2, 1, faults, 10us);
+    const std::uint32_t before = network.select_uplink(mix_bits(flow), 2, 0, 1, faults, 9us);
+    const std::uint32_t after = network.select_uplink(mix_bits(flow), 2, 0, 1, faults, 10us);
     EXPECT_EQ(after == before, before != 3);
     ++flow_counts.at(after);
   }

@@ -2,7 +2,6 @@
 
 #include "transport/nic_fixture.hpp"
 #include "transport/path/detour_limiter.hpp"
-#include "transport/path/link_arbiter.hpp"
 
 namespace spray::transport {
 namespace {
@@ -11,7 +10,6 @@ using namespace std::chrono_literals;
 
 using ComponentTableTest = NicFixture;
 using DetourLimiterTest = NicFixture;
-using RouteNoticeTest = NicFixture;
 
 void retire_component(ComponentTable& table, NicContext& nic, Component component) {
   table.update_entry(nic, component, 0us, [](ComponentTable::Entry& entry) {
@@ -25,10 +23,10 @@ TEST_F(ComponentTableTest, AdvertisesOnlyLocalComponents) {
                                     Component::make_link(0, 9, 1), Component::make_link(1, 7, 1)}) {
     retire_component(table, get_nic(), component);
   }
-  const PathAdvertisement advertisement = table.get_summary().advertisement;
-  EXPECT_EQ(advertisement.retired_planes, 1 << 3);
-  EXPECT_EQ(advertisement.retired_links[0], encode_link(1, 9));
-  EXPECT_EQ(advertisement.retired_links[1], kNoLink);
+  EXPECT_EQ(table.get_summary().retired_planes, 1 << 3);
+  EXPECT_EQ(table.poll_changed_link().value_or(kNoComponent).key,
+            Component::make_link(0, 9, 1).key);
+  EXPECT_FALSE(table.poll_changed_link().has_value());
   EXPECT_TRUE(table.may_have_link(7));
   EXPECT_FALSE(table.may_have_link(8));
   EXPECT_EQ(get_nic().path_events.get_size(), 4);
@@ -71,17 +69,6 @@ TEST_F(DetourLimiterTest, UnusedSlotAdmitsOneDetourOnItsUplink) {
   EXPECT_TRUE(limiter.admit_detour(get_nic(), 2, 5));
   limiter.record_marks(0, 0xff, 0b100);
   EXPECT_FALSE(limiter.admit_detour(get_nic(), 2, 5));
-}
-
-TEST_F(RouteNoticeTest, NeedsThreeEarlierReportsThatTheFarLeafHasNotAnswered) {
-  LinkArbiter arbiter;
-  const LinkFields report = {.plane = 3, .spine = 9, .near_nic = 10, .far_leaf = 1};
-  for (NicId nic = 0; nic < 3; ++nic) {
-    EXPECT_FALSE(arbiter.is_route_at_fault(get_profile(), report, 100us));
-    EXPECT_FALSE(arbiter.record_report(get_profile(), {3, 9, nic, 1}, 0us));
-  }
-  EXPECT_FALSE(arbiter.is_route_at_fault(get_profile(), report, 10us));
-  EXPECT_TRUE(arbiter.is_route_at_fault(get_profile(), report, 100us));
 }
 
 }  // namespace

@@ -43,7 +43,7 @@ bool TestNetwork::run_until_idle(Picoseconds timeout) {
     now_ = std::max(now_, time);
     run_events();
   }
-  const bool is_idle = find_next_event_time() == kNever;
+  const bool is_idle = packets_.empty() && std::ranges::all_of(endpoints_, &Endpoint::is_idle);
   for (const Endpoint& endpoint : endpoints_) {
     SPRAY_CHECK(!is_idle || endpoint.get_unacknowledged_count() == 0);
   }

@@ -102,19 +102,9 @@ TEST_F(UplinkSharingTest, PartialStripeLeavesItsSpineToTheOtherPlanes) {
   EXPECT_EQ(balancer.get_stripe_count(), 1);
 }
 
-TEST_F(UplinkSharingTest, CompactOffsetsDisplaceNoRetiredLink) {
-  constexpr ArrivalOffsets kOffsets = {0, 1, 2, 3, 30, 31, 225, 255};
-  for (const LinkCode third_link : {kNoLink, encode_link(1, 3)}) {
-    const std::array<LinkCode, 4> expected_links = {1, 2, third_link, kNoLink};
-    PacketHeader header{};
-    header.ack = {};
-    header.ack.advertisement.retired_links = expected_links;
-    insert_compact_offsets(header, kOffsets);
-    const ArrivalOffsets expected_offsets =
-        third_link == kNoLink ? ArrivalOffsets{0, 1, 1, 4, 25, 36, 225, 225} : ArrivalOffsets{};
-    EXPECT_EQ(extract_compact_offsets(header), expected_offsets);
-    EXPECT_EQ(extract_retired_links(header), expected_links);
-  }
+TEST_F(UplinkSharingTest, CompactOffsetsAreTheNearestSquares) {
+  EXPECT_EQ(decode_compact_offsets(encode_compact_offsets({0, 1, 2, 3, 30, 31, 225, 255})),
+            (ArrivalOffsets{0, 1, 1, 4, 25, 36, 225, 225}));
 }
 
 }  // namespace

@@ -133,8 +133,8 @@ int ChainRecorder::count_route_links(const Fault& fault, const transport::Packet
   const std::uint32_t spine =
       network_->has_entropy_labels
           ? network_->select_uplink(network_->hash_flow(header, header.label),
-                                    context_.topology->get_location(header.source).leaf, plane, {},
-                                    Picoseconds{0})
+                                    context_.topology->get_location(header.source).leaf,
+                                    header.destination, plane, {}, Picoseconds{0})
           : header.label;
   if (!covers_plane(fault, plane) || (is_on_one_spine(fault) && fault.spine != spine)) {
     return 0;

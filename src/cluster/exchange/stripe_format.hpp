@@ -46,7 +46,6 @@ class StripeFormat {
     transport::AckFields ack{};
     ack.placed = ack.arrived =
         static_cast<transport::MemberMask>(last_stripes_[0].header.plane_mask);
-    ack.advertisement = transport::kEmptyAdvertisement;
     last_stripes_[static_cast<std::size_t>(transport::PacketKind::kAck)].header.ack = ack;
   }
 

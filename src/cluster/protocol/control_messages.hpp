@@ -109,7 +109,10 @@ struct TakeCheckpoint {
 // The earliest time at which `fault` changes a leaf's state: a fault that ends has its target's
 // traffic measured before it starts, for reuse_ns.
 inline Picoseconds get_first_effect_time(const Fault& fault) {
-  return fault.end == kNever ? fault.start : fault.start - metrics::FaultTotals::kBaselineDuration;
+  return fault.start -
+         std::max(fault.notice, fault.end == kNever
+                                    ? Picoseconds{0}
+                                    : Picoseconds{metrics::FaultTotals::kBaselineDuration});
 }
 
 // A fault is delayed until its first effect is before neither `min_start` nor the fault horizon.

@@ -329,6 +329,9 @@ class Gateway final : public cluster::ClientService {
     if (command.kind == CommandKind::kRegister) {
       SPRAY_CHECK(client.region_sizes.size() < attach::kMaxRegionCount &&
                   client.region_sizes.emplace(command.key, command.size).second);
+    } else if (command.kind == CommandKind::kDrain) {
+      SPRAY_CHECK(command.key < topology_.get_config().plane_count &&
+                  std::max(command.remote_offset, command.size) <= INT64_MAX / 2);
     } else {
       SPRAY_CHECK(command.kind == CommandKind::kRevoke &&
                   client.region_sizes.erase(command.key) == 1);

@@ -236,6 +236,26 @@ spray_result spray_defer_acknowledgements(spray_endpoint* endpoint) {
   return run_call([&] { get_backend(endpoint).defer_acknowledgements(); });
 }
 
+spray_result spray_plan_drain(spray_endpoint* endpoint, const spray_drain* drain) {
+  return run_call([&] {
+    const spray_drain& fields = require_argument(drain, "drain");
+    if (std::max(fields.delay_ns, fields.duration_ns) > SPRAY_MAX_DRAIN_NS) {
+      throw InputError(fmt::format("delay_ns {} or duration_ns {} exceeds SPRAY_MAX_DRAIN_NS",
+                                   fields.delay_ns, fields.duration_ns));
+    }
+    if (fields.nic != SPRAY_ANY && (fields.leaf != SPRAY_ANY || fields.spine != SPRAY_ANY)) {
+      throw InputError("a drain with a nic needs SPRAY_ANY as its leaf and its spine");
+    }
+    if (const std::size_t plane_count = get_backend(endpoint).get_plane_evidence().size();
+        fields.plane >= plane_count) {
+      throw InputError(fmt::format("plane {} is not below {}", fields.plane, plane_count));
+    }
+    get_backend(endpoint).plan_drain({fields.plane, fields.leaf, fields.spine, fields.nic},
+                                     std::chrono::nanoseconds{fields.delay_ns},
+                                     std::chrono::nanoseconds{fields.duration_ns});
+  });
+}
+
 spray_result spray_get_counters(spray_endpoint* endpoint, spray_counters* counters) {
   return run_call(
       [&] { require_argument(counters, "counters") = get_backend(endpoint).get_counters(); });

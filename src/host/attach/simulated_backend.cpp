@@ -164,6 +164,20 @@ class SimulatedBackend final : public backend::Backend {
     writes_.clear_error_state(peer);
   }
 
+  void plan_drain(const transport::DrainedComponent& component, Picoseconds delay,
+                  Picoseconds duration) override {
+    const CallScope call(*monitor_);
+    Lock lock(mutex_);
+    check_failure();
+    send_request(lock, {.kind = CommandKind::kDrain,
+                        .key = component.plane,
+                        .peer = component.leaf,
+                        .peer_nic = component.nic,
+                        .generation = component.spine,
+                        .remote_offset = static_cast<std::uint64_t>(delay.count()),
+                        .size = static_cast<std::uint64_t>(duration.count())});
+  }
+
   void post_writes(std::span<const spray_write> writes) override {
     CallScope call(*monitor_);
     if (!writes.empty()) {

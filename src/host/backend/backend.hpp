@@ -8,6 +8,7 @@
 #include <span>
 
 #include "transport/plane_evidence.hpp"
+#include "transport/work.hpp"
 
 namespace spray::backend {
 
@@ -54,6 +55,9 @@ class Backend {
 
   // Has no effect on a network whose acknowledgements cost the host nothing.
   virtual void defer_acknowledgements() {}
+
+  virtual void plan_drain(const transport::DrainedComponent& component, Picoseconds delay,
+                          Picoseconds duration) = 0;
 
   [[nodiscard]] virtual spray_counters get_counters() = 0;
   [[nodiscard]] virtual std::vector<transport::PlaneEvidence> get_plane_evidence() = 0;

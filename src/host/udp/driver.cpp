@@ -97,6 +97,13 @@ spray_peer Driver::connect_peer(const spray_address& address) {
   return id;
 }
 
+void Driver::plan_drain(const transport::DrainedComponent& component, Picoseconds delay,
+                        Picoseconds duration) {
+  advance_clock();
+  const Picoseconds now = clock_.get_time();
+  endpoint_.add_drain(transport::Drain{component, delay, delay + duration}.shift_times(now), now);
+}
+
 void Driver::reset_peer(spray_peer peer) {
   check_peer(peer);
   peers_.get_peer(peer).is_in_error_state = false;

@@ -34,6 +34,8 @@ class Driver {
   [[nodiscard]] bool revoke_region(spray_key key) { return endpoint_.revoke_region(key); }
   [[nodiscard]] spray_peer connect_peer(const spray_address& address);
   void reset_peer(spray_peer peer);
+  void plan_drain(const transport::DrainedComponent& component, Picoseconds delay,
+                  Picoseconds duration);
   void post_writes(std::span<const spray_write> writes);
   [[nodiscard]] spray_counters get_counters() const;
   [[nodiscard]] const std::vector<transport::PlaneEvidence>& get_plane_evidence() const {

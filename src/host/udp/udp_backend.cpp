@@ -83,6 +83,15 @@ class UdpBackend final : public backend::Backend {
     driver_.reset_peer(peer);
   }
 
+  void plan_drain(const transport::DrainedComponent& component, Picoseconds delay,
+                  Picoseconds duration) override {
+    if (component != transport::DrainedComponent{.plane = component.plane}) {
+      throw InputError("on UDP a drain needs SPRAY_ANY as its leaf, its spine and its nic");
+    }
+    const auto lock = lock_driver();
+    driver_.plan_drain(component, delay, duration);
+  }
+
   void post_writes(std::span<const spray_write> writes) override {
     // The time to send a batch, a millisecond without offload, is no gap in the polling.
     std::optional<PollingScope> polling;

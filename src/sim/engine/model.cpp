@@ -18,6 +18,7 @@ void Model::add_fault(const Fault& fault) {
   SPRAY_CHECK(fault.target != FaultTarget::kHost);
   scenario.faults.push_back(fault);
   network.faults.add_fault(fault);
+  environment.drain_notices.add_fault(fault);
 }
 
 }  // namespace spray::engine

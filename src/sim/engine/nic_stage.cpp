@@ -163,7 +163,7 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
                                            const SignalState& signal) {
   const Picoseconds deadline = nic.get_next_deadline();
   const Picoseconds signal_time = signal.next_change_time;
-  return signal_time < deadline && nic.get_transport_deadline() != kNever ? signal_time : deadline;
+  return signal_time < deadline && !nic.is_transport_idle() ? signal_time : deadline;
 }
 
 [[gnu::always_inline]] inline bool NicStage::place_member(nic::SimulatedNic& nic,

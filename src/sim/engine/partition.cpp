@@ -138,7 +138,11 @@ void Partition::Implementation::prepare_window(Picoseconds start_time) {
       schedule.find_active_faults(start_time - get_window_duration(model->scenario.fabric) -
                                       metrics::FaultTotals::kReuseHorizon,
                                   end + metrics::FaultTotals::kBaselineDuration);
-  window_faults = {.active = active_faults, .measured = measured_faults, .begin = std::max(start_time - get_window_duration(model->scenario.fabric), Picoseconds{0}), .end = end};
+  window_faults = {
+      .active = active_faults,
+      .measured = measured_faults,
+      .begin = std::max(start_time - get_window_duration(model->scenario.fabric), Picoseconds{0}),
+      .end = end};
 }
 
 bool Partition::Implementation::queue_leaves(const RoundCommand& command) {

@@ -116,6 +116,7 @@ FaultSchedule::FaultSchedule(const Topology& topology, std::span<const Fault> fa
 void FaultSchedule::add_fault(const Fault& fault) {
   faults_by_target_[get_target_key(fault)].push_back(static_cast<std::uint32_t>(faults_.size()));
   faults_.push_back(fault);
+  has_drains_ = has_drains_ || fault.notice.count() != 0;
   rates_.push_back(fault.kind == FaultKind::kDegrade ? LinkRate{fault.bits_per_second}
                                                      : topology_->get_config().link_rate);
   max_packet_duration_ =
@@ -233,6 +234,21 @@ Picoseconds FaultSchedule::get_next_signal_change(FaultSpan faults, Picoseconds 
   const Picoseconds delay = topology_->get_config().signal_delay;
   const Picoseconds change = get_next_change(faults, time - delay);
   return change == kNever ? kNever : change + delay;
+}
+
+bool FaultSchedule::is_link_drained(std::uint32_t plane, std::uint32_t leaf, std::uint32_t spine,
+                                    Picoseconds time) const {
+  const auto is_drained = [&](std::uint64_t key) {
+    const auto entry = faults_by_target_.find(key);
+    return entry != faults_by_target_.end() &&
+           std::ranges::any_of(entry->second, [&](std::uint32_t index) {
+             const Fault& fault = faults_[index];
+             return fault.notice.count() != 0 && time >= fault.start - fault.notice &&
+                    time < fault.end;
+           });
+  };
+  return is_drained(make_target_key(FaultTarget::kSpine, plane, 0, spine)) ||
+         is_drained(make_target_key(FaultTarget::kFabricLink, plane, leaf, spine));
 }
 
 bool FaultSchedule::preserves_timing(FaultSpan faults) const {

@@ -75,6 +75,11 @@ class FaultSchedule {
   // The first instant after `time` at which is_signalled_down can change, or kNever.
   [[nodiscard]] Picoseconds get_next_signal_change(FaultSpan faults, Picoseconds time) const;
 
+  [[nodiscard]] bool has_drains() const { return has_drains_; }
+  // Whether `time` is between the notice and the end of a drain of that fabric link or its spine.
+  [[nodiscard]] bool is_link_drained(std::uint32_t plane, std::uint32_t leaf, std::uint32_t spine,
+                                     Picoseconds time) const;
+
   // The fate of a packet of `wire_size` bytes whose transmission on `link` starts at `start`.
   [[nodiscard]] Transmission compute_transmission(FaultSpan faults, const Link& link,
                                                   Picoseconds start, std::uint32_t wire_size) const;
@@ -82,9 +87,10 @@ class FaultSchedule {
   // The draws of fault `index` on `link`: draw_transmission(the result, a transmission's start). No
   // two transmissions on a link start at the same instant, so each has its own.
   [[nodiscard]] std::uint64_t get_link_seed(std::uint32_t index, const Link& link) const {
-    return hash_values(seed_ + index + (std::uint64_t{get_core_link_index(link.pod, link.core)} << 32), (static_cast<std::uint64_t>(link.hop) << 56 |
-                                       std::uint64_t{link.plane} << 48 | link.peer) ^
-                                          std::uint64_t{link.leaf} << 24);
+    return hash_values(
+        seed_ + index + (std::uint64_t{get_core_link_index(link.pod, link.core)} << 32),
+        (static_cast<std::uint64_t>(link.hop) << 56 | std::uint64_t{link.plane} << 48 | link.peer) ^
+            std::uint64_t{link.leaf} << 24);
   }
   [[nodiscard]] static std::uint64_t draw_transmission(std::uint64_t link_seed, Picoseconds start) {
     return hash_values(link_seed, start.count());
@@ -108,6 +114,7 @@ class FaultSchedule {
   std::vector<LinkRate> rates_;  // For each degrade fault, the most that its links carry.
   std::unordered_map<std::uint64_t, FaultList> faults_by_target_;
   Picoseconds max_packet_duration_;
+  bool has_drains_ = false;
 };
 
 }  // namespace spray::fabric

@@ -52,7 +52,7 @@ Network::Network(const Scenario& scenario, const Topology& fabric_topology,
       seed_(hash_values(scenario.seed, 0x726f757465) | 1),
       trace_(std::move(trace_options)) {}
 
-std::uint32_t Network::select_live_uplink(std::uint64_t hash, std::uint32_t leaf,
+std::uint32_t Network::select_live_uplink(std::uint64_t hash, std::uint32_t leaf, NicId destination,
                                           std::uint32_t plane, FaultSpan candidate_faults,
                                           Picoseconds time) const {
   const auto disables_uplink = [&](std::uint32_t index, std::uint32_t spine) {
@@ -62,14 +62,22 @@ std::uint32_t Network::select_live_uplink(std::uint64_t hash, std::uint32_t leaf
             (fault.target == FaultTarget::kFabricLink && fault.leaf == leaf)) &&
            faults.is_signalled_down({&index, 1}, time);
   };
+  const auto is_drained = [&](std::uint32_t spine) {
+    return faults.has_drains() &&
+           (faults.is_link_drained(plane, leaf, spine, time) ||
+            faults.is_link_drained(plane, locate_nic(destination).leaf, spine, time));
+  };
   const std::uint32_t first_choice = reduce_to_range(hash, config.spine_count);
-  if (std::ranges::none_of(candidate_faults, [&](std::uint32_t index) {
+  if (!is_drained(first_choice) && std::ranges::none_of(candidate_faults, [&](std::uint32_t index) {
         return disables_uplink(index, first_choice);
       })) {
     return first_choice;
   }
 
   std::bitset<kMaxSpineCount> is_down;
+  for (std::uint32_t spine = 0; faults.has_drains() && spine < config.spine_count; ++spine) {
+    is_down[spine] = is_drained(spine);
+  }
   for (const std::uint32_t index : candidate_faults) {
     const std::uint32_t spine = faults.get_faults()[index].spine;
     is_down[spine] = is_down[spine] || disables_uplink(index, spine);

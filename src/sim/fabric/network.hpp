@@ -49,12 +49,14 @@ class Network {
   // The uplink that `leaf` picks in `plane` at `time`. A flow keeps its uplink unless that one is
   // signalled down and another is not. `candidate_faults` must include every fault that signals an
   // uplink of that switch down at `time`.
+  // Routing also withdraws a spine whose way to `destination` is being drained.
   [[nodiscard]] std::uint32_t select_uplink(std::uint64_t flow_hash, std::uint32_t leaf,
-                                            std::uint32_t plane, FaultSpan candidate_faults,
-                                            Picoseconds time) const {
+                                            NicId destination, std::uint32_t plane,
+                                            FaultSpan candidate_faults, Picoseconds time) const {
     const std::uint64_t hash = mix_bits(flow_hash + plane);
-    return candidate_faults.empty() ? reduce_to_range(hash, config.spine_count)
-                                    : select_live_uplink(hash, leaf, plane, candidate_faults, time);
+    return candidate_faults.empty() && !faults.has_drains()
+               ? reduce_to_range(hash, config.spine_count)
+               : select_live_uplink(hash, leaf, destination, plane, candidate_faults, time);
   }
 
   // The core that a packet with `label` takes from `spine` of `pod` in `plane`, where it arrives at
@@ -114,7 +116,8 @@ class Network {
 
  private:
   [[nodiscard]] std::uint32_t select_live_uplink(std::uint64_t hash, std::uint32_t leaf,
-                                                 std::uint32_t plane, FaultSpan candidate_faults,
+                                                 NicId destination, std::uint32_t plane,
+                                                 FaultSpan candidate_faults,
                                                  Picoseconds time) const;
 
   bool has_sequential_nics_;

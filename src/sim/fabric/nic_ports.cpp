@@ -99,9 +99,9 @@ bool NicPortGroup::transmit_member(const Packet& packet, const SendRequest& requ
         candidates = link_faults_;
         committed_time_ = std::max(committed_time_, arrival.time);
       }
-      arrival.packet.port = static_cast<std::uint16_t>(
-          network.select_uplink(network.hash_flow(header, request.get_label(packet.plane)),
-                                links.leaf, packet.plane, candidates, arrival.time));
+      arrival.packet.port = static_cast<std::uint16_t>(network.select_uplink(
+          network.hash_flow(header, request.get_label(packet.plane)), links.leaf,
+          header.destination, packet.plane, candidates, arrival.time));
     }
     links.forward_packet(arrival, stripe.is_local ? Stage::kDownlink : Stage::kUplink, output);
   }

@@ -242,9 +242,9 @@ inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
     for (PlaneMask planes = healthy_planes; planes != 0; planes &= planes - 1) {
       const auto plane = static_cast<std::uint32_t>(std::countr_zero(planes));
       send_member(plane, [&](Picoseconds arrival_time) {
-        return static_cast<std::uint16_t>(
-            network.select_uplink(network.hash_flow(header, request.get_label(plane)), links.leaf,
-                                  plane, links.window_faults.active, arrival_time));
+        return static_cast<std::uint16_t>(network.select_uplink(
+            network.hash_flow(header, request.get_label(plane)), links.leaf, header.destination,
+            plane, links.window_faults.active, arrival_time));
       });
     }
   } else {

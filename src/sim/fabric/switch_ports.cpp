@@ -168,11 +168,13 @@ void SwitchPorts::list_faulty_ports(std::span<const Lane> lanes, const LeafLinks
   workspace.faulty_ports.clear();
   workspace.background_loss = BackgroundLoss(links, workspace.plane_faults);
   const std::uint32_t background_index = workspace.background_loss.get_fault_index();
-  for (; workspace.plane_faults.size() > (background_index != kNoFault ? 1 : 0) && !lanes.empty(); lanes = lanes.subspan(2)) {
+  for (; workspace.plane_faults.size() > (background_index != kNoFault ? 1 : 0) && !lanes.empty();
+       lanes = lanes.subspan(2)) {
     const std::uint32_t port_index = lanes.front().index / 2;
     const Link link = links.get_link(hop_, plane_, port_index);
     if (std::ranges::any_of(workspace.plane_faults, [&](std::uint32_t index) {
-          return index != background_index && FaultSchedule::affects_link(links.network->faults.get_faults()[index], link);
+          return index != background_index &&
+                 FaultSchedule::affects_link(links.network->faults.get_faults()[index], link);
         })) {
       workspace.faulty_ports.push_back(port_index);
     }

@@ -25,7 +25,7 @@ struct PortWorkspace {
   Buffer<Packet> departures;  // Of one port, before its faults are applied.
   FaultList plane_faults;
   FaultList link_faults;
-  BackgroundLoss background_loss;  // Of `plane_faults`. It makes no port faulty.
+  BackgroundLoss background_loss;      // Of `plane_faults`. It makes no port faulty.
   Buffer<std::uint32_t> faulty_ports;  // Ascending; the last is beyond every port.
 };
 

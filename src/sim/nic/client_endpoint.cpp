@@ -103,6 +103,14 @@ void ClientEndpoint::apply_command(const ClientCommand& command, bool is_host_cr
       registrations_.erase(command.key);
       endpoint_.revoke_region(command.key ^ key_mask_);
       break;
+    case ClientCommand::Kind::kDrain: {
+      const transport::Drain drain = {
+          {command.key, command.peer, command.generation, command.peer_nic},
+          Picoseconds{command.remote_offset},
+          Picoseconds{command.remote_offset + command.size}};
+      endpoint_.add_drain(drain.shift_times(now), now);
+      break;
+    }
     case ClientCommand::Kind::kUpload:
       break;
     case ClientCommand::Kind::kPost:

@@ -73,6 +73,7 @@ class ClientEndpoint {
     return endpoint_.get_member_labels();
   }
   [[nodiscard]] Picoseconds get_next_deadline() const { return endpoint_.get_next_deadline(); }
+  [[nodiscard]] bool is_idle() const { return endpoint_.is_idle(); }
 
   // A client cannot roll back, so the restored endpoint has crashed. Only its incarnation counter
   // matters: an acknowledgement in the checkpoint must not match a later write.

@@ -26,6 +26,9 @@ struct ClientCommand {
     kPost,
     kClose,  // Revokes every region. The endpoint still acknowledges what it has placed.
     kCrash,  // The endpoint stops answering.
+    // The plane `key`, leaf `peer`, spine `generation` and NIC `peer_nic`. The outage starts in
+    // `remote_offset` picoseconds, and lasts for `size`.
+    kDrain,
   };
 
   // Bits of `flags`.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/hash.hpp"
 #include "sim/nic/environment.hpp"
@@ -22,7 +23,8 @@ class ClockedEndpoint : private Endpoint {
  public:
   ClockedEndpoint(const Environment& environment, NicId id)
       : Endpoint(environment.profile, id),
-        clock_offset_(draw_clock_offset(*environment.scenario, id)) {}
+        clock_offset_(draw_clock_offset(*environment.scenario, id)),
+        drain_notices_(&environment.drain_notices) {}
 
   // These neither take nor return a time.
   using Endpoint::get_counters;
@@ -32,6 +34,7 @@ class ClockedEndpoint : private Endpoint {
   using Endpoint::has_completion;
   using Endpoint::has_path_event;
   using Endpoint::has_route_observation;
+  using Endpoint::is_idle;
   using Endpoint::is_placed;
   using Endpoint::poll_completion;
   using Endpoint::poll_route_observation;
@@ -42,7 +45,6 @@ class ClockedEndpoint : private Endpoint {
   using Endpoint::reset;
   using Endpoint::revoke_region;
   using Endpoint::set_boot_count;
-  using Endpoint::visit_state;
 
   std::uint32_t post_write(const transport::WriteRequest& request, Picoseconds now) {
     return Endpoint::post_write(request, now + clock_offset_);
@@ -78,7 +80,14 @@ class ClockedEndpoint : private Endpoint {
     Endpoint::handle_port_backlog(plane, idle_time + clock_offset_);
   }
 
+  void add_drain(const transport::Drain& drain, Picoseconds now) {
+    Endpoint::add_drain(drain.shift_times(clock_offset_), now + clock_offset_);
+  }
+
   [[nodiscard]] bool poll_stripe(Picoseconds now, transport::Stripe& stripe) {
+    if (!drain_notices_->is_empty()) [[unlikely]] {
+      take_drain_notices(now);
+    }
     return Endpoint::poll_stripe(now + clock_offset_, stripe);
   }
 
@@ -95,8 +104,26 @@ class ClockedEndpoint : private Endpoint {
     return deadline == kNever ? kNever : deadline - clock_offset_;
   }
 
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    Endpoint::visit_state(archive);
+    archive(notice_time_);
+  }
+
  private:
+  // A notice affects only what the endpoint sends, so an idle one gets it with its next event.
+  [[gnu::noinline]] void take_drain_notices(Picoseconds now) {
+    for (const auto& [time, drain] :
+         drain_notices_->find_notices(std::exchange(notice_time_, now), now)) {
+      if (drain.end > now) {
+        add_drain(drain, now);
+      }
+    }
+  }
+
   Picoseconds clock_offset_;
+  const workload::DrainNotices* drain_notices_;
+  Picoseconds notice_time_{-1};  // The endpoint has all notices up to it.
 };
 
 }  // namespace spray::nic

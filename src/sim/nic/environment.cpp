@@ -24,7 +24,8 @@ Environment::Environment(const Scenario& run_scenario, const Topology& run_topol
       profile(run_scenario.transport, run_topology, run_scenario.seed),
       plan(run_scenario, run_topology),
       triggers(run_scenario, run_topology),
-      host_schedule(run_scenario) {}
+      host_schedule(run_scenario),
+      drain_notices(run_scenario.faults) {}
 
 std::uint64_t estimate_memory_size(const Environment& environment, std::span<const NicId> nics) {
   const workload::TrafficLoad outgoing = environment.plan.compute_outgoing_load(nics);

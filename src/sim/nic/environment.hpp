@@ -6,6 +6,7 @@
 #include "analysis/metrics/ideal_time.hpp"
 #include "base/topology.hpp"
 #include "scenario/scenario.hpp"
+#include "sim/workload/drain_notices.hpp"
 #include "sim/workload/host_schedule.hpp"
 #include "sim/workload/traffic_plan.hpp"
 #include "sim/workload/trigger_table.hpp"
@@ -25,6 +26,7 @@ struct Environment {
   workload::TrafficPlan plan;
   workload::TriggerTable triggers;
   workload::HostSchedule host_schedule;
+  workload::DrainNotices drain_notices;
   metrics::PropagatedBoundsCache bounds_cache;
 };
 

@@ -256,6 +256,11 @@ class BasicSimulatedNic {
     return endpoint_.get_next_deadline();
   }
 
+  [[nodiscard]] bool is_transport_idle() const {
+    return host_state_ != workload::HostState::kRunning ||
+           (endpoint_.is_idle() && (client_ == nullptr || client_->is_idle()));
+  }
+
   // Whether `payload`, from read_payload, stays unchanged for the life of the process.
   [[nodiscard]] bool is_immutable(std::span<const std::byte> payload) const {
     return workload::is_in_source_memory(payload.data());

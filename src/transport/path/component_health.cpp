@@ -71,13 +71,14 @@ void ComponentHealth::record_failure(const Scale& scale, Evidence evidence,
                                   failure_time - change_time_ < compute_min_up_time(scale);
     quick_relapse_count_ = is_quick_relapse ? std::min(quick_relapse_count_ + 1, 2) & 3 : 0;
     count_failure();
-    state_ = evidence == Evidence::kDoubtfulLoss ? State::kSuspect : State::kDown;
+    state_ = evidence == Evidence::kDoubtfulLoss || evidence == Evidence::kReport ? State::kSuspect
+                                                                                  : State::kDown;
     evidence_ = evidence;
     is_tested_ = false;
     probe_count_ = 0;
     due_time_ = now;
-  } else if (state_ == State::kSuspect && scale.has_paired_probes &&
-             evidence != Evidence::kDoubtfulLoss) {
+  } else if (state_ == State::kSuspect && (scale.has_paired_probes || is_reported()) &&
+             (evidence == Evidence::kLoss || evidence == Evidence::kOutage)) {
     // Beside many dead links, the probes of a suspect port are far apart.
     state_ = State::kDown;
     evidence_ = evidence;
@@ -124,9 +125,10 @@ void ComponentHealth::record_answer(const Scale& scale, Picoseconds now) {
   }
   // An early answer refutes an outage. Among few components it also refutes a loss that a full
   // queue explains, since their penalties would fill the others' queues.
-  if (probe_count_ <= kInitialProbeCount &&
-      evidence_ == (scale.sibling_count >= kMinDispensableCount ? Evidence::kOutage
-                                                                : Evidence::kDoubtfulLoss)) {
+  if (is_reported() ||
+      (probe_count_ <= kInitialProbeCount &&
+       evidence_ == (scale.sibling_count >= kMinDispensableCount ? Evidence::kOutage
+                                                                 : Evidence::kDoubtfulLoss))) {
     failure_count_ = static_cast<std::uint8_t>(std::max(failure_count_ - 1, 0));
     resume_use(scale, now);
     return;

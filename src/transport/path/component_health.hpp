@@ -25,6 +25,7 @@ class ComponentHealth {
     kDoubtfulLoss,  // It may have another cause, so the component is only probed.
     kLoss,          // The component is lossy if it answers its initial probes, and otherwise down.
     kOutage,        // The component is down, unless it answers its initial probes.
+    kReport,        // The same, but it stays in use until then.
   };
 
   // What scales the times of one component.
@@ -79,8 +80,12 @@ class ComponentHealth {
   }
   [[nodiscard]] bool is_lossy_if_answered() const {
     return probe_count_ <= kInitialProbeCount &&
-           (failure_count_ > 1 || evidence_ == Evidence::kLoss) && evidence_ != Evidence::kOutage;
+           (failure_count_ > 1 || evidence_ == Evidence::kLoss) && evidence_ < Evidence::kOutage;
   }
+  [[nodiscard]] bool is_reported() const {
+    return state_ == State::kSuspect && evidence_ == Evidence::kReport;
+  }
+  [[nodiscard]] std::uint32_t get_probe_count() const { return probe_count_; }
   [[nodiscard]] bool is_unconfirmed() const { return is_unconfirmed_; }
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
   [[nodiscard]] bool has_penalty() const { return is_lossy_ || excess_delay_ != 0; }

@@ -41,7 +41,7 @@ ComponentTable::Entry& ComponentTable::open_entry(NicContext& nic, Component com
   if (entries_.size() == kMaxEntryCount) {
     // A local component is on the routes to all peers.
     const auto evicted = std::ranges::min_element(entries_, {}, [&](const Entry& other) {
-      return std::tuple(other.health.is_retired(), other.component.is_local(nic),
+      return std::tuple(other.component.is_local(nic), other.health.is_retired(),
                         other.health.get_due_time());
     });
     apply_update(nic, *evicted, now, [](Entry& other) { other.health = {}; });
@@ -53,9 +53,7 @@ ComponentTable::Entry& ComponentTable::open_entry(NicContext& nic, Component com
 }
 
 void ComponentTable::update_summary(const NicContext& nic) {
-  summary_ = {};
-  std::array<LinkCode, 4>& links = summary_.advertisement.retired_links;
-  std::size_t advertised_count = 0;
+  summary_ = base_summary_;
   for (const Entry& entry : entries_) {
     const Component component = entry.component;
     const bool is_retired = entry.health.is_retired();
@@ -63,7 +61,7 @@ void ComponentTable::update_summary(const NicContext& nic) {
       ++summary_.penalty_count;
     }
     if (component.is_port()) {
-      summary_.advertisement.retired_planes |=
+      summary_.retired_planes |=
           is_retired && component.is_local(nic) ? component.get_plane_bit() : 0;
       summary_.transmit_only_planes |=
           entry.directions.is_transmit_only() ? component.get_plane_bit() : 0;
@@ -71,11 +69,8 @@ void ComponentTable::update_summary(const NicContext& nic) {
           entry.directions.is_receive_only() ? component.get_plane_bit() : 0;
     } else if (!entry.health.is_healthy()) {
       summary_.spine_filter |= std::uint64_t{1} << (component.get_spine() % 64);
-      if (is_retired) {
+      if (is_retired && !component.is_local(nic)) {
         ++summary_.retired_link_count;
-      }
-      if (is_retired && component.is_local(nic) && advertised_count < links.size()) {
-        links[advertised_count++] = encode_link(component.get_plane(), component.get_spine());
       }
     }
   }

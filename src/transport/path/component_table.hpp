@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "transport/nic_context.hpp"
@@ -33,10 +34,14 @@ struct Component {
   std::uint64_t key;
 };
 
-// The components of which one NIC has seen a symptom. Bounded, and shared by its connections.
+inline constexpr Component kNoComponent = {UINT64_MAX};
+
+// The components of which one NIC has seen a symptom, and the links that it judges as their
+// arbiter. Bounded, and shared by its connections. The links that others have retired are in
+// LinkDirectory.
 class ComponentTable {
  public:
-  static constexpr std::size_t kMaxEntryCount = 512;
+  static constexpr std::size_t kMaxEntryCount = 128;
 
   struct Entry {
     Component component;
@@ -48,14 +53,19 @@ class ComponentTable {
   // What a hot path needs to know without a search.
   struct Summary {
     std::uint64_t spine_filter = 0;  // Bit (spine mod 64) is set for each link that is not healthy.
-    PathAdvertisement advertisement = kEmptyAdvertisement;  // The retired local components.
+    PlaneMask retired_planes = 0;    // Of the local ports.
     PlaneMask transmit_only_planes = 0;  // These two are among the retired local ports.
     PlaneMask receive_only_planes = 0;
-    std::uint16_t retired_link_count = 0;
-    std::uint16_t penalty_count = 0;  // Of the components in use.
+    std::uint16_t retired_link_count = 0;  // Of other leaves.
+    std::uint16_t penalty_count = 0;       // Of the components in use.
   };
 
   [[nodiscard]] const Summary& get_summary() const { return summary_; }
+  // Every summary includes `summary` from now on.
+  void set_base_summary(const NicContext& nic, const Summary& summary) {
+    base_summary_ = summary;
+    update_summary(nic);
+  }
   [[nodiscard]] bool may_have_link(std::uint32_t spine) const {
     return ((summary_.spine_filter >> (spine % 64)) & 1) != 0;
   }
@@ -86,19 +96,30 @@ class ComponentTable {
     update_summary(nic);
   }
 
+  // A local link that has become retired or lossy, or has ceased to be.
+  [[nodiscard]] std::optional<Component> poll_changed_link() {
+    if (changed_links_.empty()) {
+      return std::nullopt;
+    }
+    const Component link = changed_links_.back();
+    changed_links_.pop_back();
+    return link;
+  }
+  static void record_event(NicContext& nic, Component component, bool is_retired, Picoseconds now);
+
   void prefetch_entries() const { prefetch_line(entries_.data()); }
   [[nodiscard]] std::size_t get_memory_size() const { return entries_.get_memory_size(); }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(summary_, entries_);
+    archive(summary_, entries_, base_summary_);
   }
 
  private:
   // Records a PathEvent if `update` retires or restores the component. Returns whether the summary
   // is out of date.
   template <typename Update>
-  static bool apply_update(NicContext& nic, Entry& entry, Picoseconds now, Update update) {
+  bool apply_update(NicContext& nic, Entry& entry, Picoseconds now, Update update) {
     const ComponentHealth earlier = entry.health;
     update(entry);
     const bool has_new_state = entry.health.get_state() != earlier.get_state();
@@ -108,14 +129,20 @@ class ComponentTable {
     if (entry.health.is_retired() != earlier.is_retired()) {
       record_event(nic, entry.component, entry.health.is_retired(), now);
     }
+    if (!entry.component.is_port() && entry.component.is_local(nic) &&
+        (entry.health.is_retired() != earlier.is_retired() ||
+         entry.health.is_lossy() != earlier.is_lossy())) {
+      changed_links_.push_back(entry.component);
+    }
     return has_new_state || entry.health.has_penalty() != earlier.has_penalty();
   }
-  static void record_event(NicContext& nic, Component component, bool is_retired, Picoseconds now);
   Entry& open_entry(NicContext& nic, Component component, Picoseconds now);
   void update_summary(const NicContext& nic);
 
   Summary summary_;
   FlatArray<Entry> entries_;  // Sorted by key.
+  Summary base_summary_;
+  std::vector<Component> changed_links_;  // Empty between two calls of the Endpoint.
 };
 
 }  // namespace spray::transport

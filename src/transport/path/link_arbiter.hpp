@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "transport/nic_context.hpp"
 
 namespace spray::transport {
@@ -15,13 +17,29 @@ class LinkArbiter {
   [[nodiscard]] static NicId find_arbiter(const Topology& topology, std::uint32_t leaf,
                                           std::uint32_t plane, std::uint32_t spine);
 
+  // Calls `visit` with each spine whose link in `plane` has `nic` as its arbiter.
+  static void visit_spines(const NicContext& nic, std::uint32_t plane, auto visit) {
+    const Topology& topology = *nic.profile->topology;
+    const std::span<const NicId> nics = topology.get_leaf_nics(nic.location.leaf);
+    const auto nic_count = static_cast<std::uint32_t>(nics.size());
+    const std::uint32_t offset = get_offset(nic.location.leaf, plane, nic_count);
+    std::uint32_t index = nic.location.index;
+    do {
+      for (std::uint32_t spine = (index + nic_count - offset) % nic_count;
+           spine < nic.profile->label_count; spine += nic_count) {
+        visit(spine);
+      }
+      index = (index + nic_count - 1) % nic_count;
+    } while ((topology.get_location(nics[index]).plane_mask >> plane & 1) == 0);
+  }
+  // A random NIC with a port in `plane`, on the other leaf that `offset` selects. The last leaf may
+  // have none, if each NIC is in one plane.
+  [[nodiscard]] static std::optional<NicId> draw_remote_nic(NicContext& nic, std::uint32_t plane,
+                                                            std::uint32_t offset);
+
   // Returns true if `report` and an earlier one show that the link is at fault.
   [[nodiscard]] bool record_report(const Profile& profile, const LinkFields& report,
                                    Picoseconds now);
-  // Whether so many reports share both links with `report` that no other route is likely to tell
-  // them apart, and the far leaf's arbiter has had time to act. The route is then retired instead.
-  [[nodiscard]] bool is_route_at_fault(const Profile& profile, const LinkFields& report,
-                                       Picoseconds now) const;
 
   [[nodiscard]] std::size_t get_memory_size() const { return reports_.get_memory_size(); }
 
@@ -37,6 +55,11 @@ class LinkArbiter {
   };
 
   static constexpr std::size_t kMaxReportCount = 16;
+
+  [[nodiscard]] static std::uint32_t get_offset(std::uint32_t leaf, std::uint32_t plane,
+                                                std::uint32_t nic_count) {
+    return reduce_to_range(hash_values(leaf, plane), nic_count);
+  }
 
   FlatArray<Report> reports_;  // Oldest first.
 };

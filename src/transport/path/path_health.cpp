@@ -64,7 +64,7 @@ void PathHealth::prepare_stripe(const NicContext& nic, PeerPaths& paths, Picosec
   paths.slack = CompactNumber::encode(convert_to_float(slack));
   paths.has_port_entries = false;
   const Picoseconds min_rtt = get_min_rtt(*nic.profile);
-  PlaneMask retired_planes = 0;
+  PlaneMask retired_planes = drains_.find_ports(paths.peer, paths.leaf);
   PlaneMask penalized_planes = 0;
   PlaneMask late_planes = 0;  // Those of them whose excess delay alone exceeds the slack.
   Picoseconds max_delay{0};
@@ -78,8 +78,7 @@ void PathHealth::prepare_stripe(const NicContext& nic, PeerPaths& paths, Picosec
     late_planes |= entry.health.get_excess_delay() > slack ? plane_bit : 0;
     max_delay = std::max(max_delay, entry.health.get_excess_delay());
   });
-  const PlaneMask planes =
-      get_usable_planes(nic) & ~(retired_planes | paths.advertisement.retired_planes);
+  const PlaneMask planes = get_usable_planes(nic) & ~(retired_planes | paths.advertised_planes);
   const std::uint32_t plane_count = count_bits(planes);
   const std::uint32_t timely_count = count_bits(planes & ~late_planes);
   paths.avoided_planes = retired_planes;
@@ -109,7 +108,11 @@ void PathHealth::avoid_lossy_ports(const NicContext& nic, PeerPaths& paths) cons
 
 PlaneMask PathHealth::find_avoided_links(const NicContext& nic, const PeerPaths& paths,
                                          std::uint32_t label) const {
-  PlaneMask planes = 0;
+  PlaneMask planes = directory_.find_planes(*nic.profile, paths.links, label);
+  if (!table_.may_have_link(label)) {
+    return planes;
+  }
+  planes |= drains_.find_routes(nic.location.leaf, paths.leaf, label);
   visit_links(nic, paths.leaf, label, [&](const Entry& entry) {
     if (entry.health.is_retired() || convert_to_float(entry.health.get_penalty(
                                          get_min_rtt(*nic.profile))) > paths.slack.decode()) {
@@ -199,13 +202,17 @@ void PathHealth::forget_links(NicContext& nic, std::uint32_t plane,
                                   : entry.health.get_state() != ComponentHealth::State::kDown;
     return link.is_port() || link.get_plane() != plane || !is_explained;
   });
+  publish_links(nic);
 }
 
 void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute& route,
                              bool is_certain, Picoseconds now) {
   const Profile& profile = *nic.profile;
   const PlaneMask plane_bit = PlaneMask{1} << route.plane;
-  PlaneMask explained_planes = ~nic.up_planes | find_advertised_links(paths, route.label);
+  PlaneMask explained_planes = ~nic.up_planes;
+  if (paths.leaf != nic.location.leaf) {
+    explained_planes |= directory_.find_planes(profile, paths.links, route.label);
+  }
   // So does an outage that has ended since.
   const auto include_entry = [&](const Entry& entry) {
     if (entry.health.is_retired() || route.send_time < entry.health.get_change_time()) {
@@ -219,7 +226,7 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
   }
   tests_peer_ports_ = !paths.has_many_senders;
   // The peer advertises each outage of its port, but not that the port flaps.
-  if ((paths.advertisement.retired_planes & plane_bit) != 0) {
+  if ((paths.advertised_planes & plane_bit) != 0) {
     if (paths.symptom_runs.record_symptom(route.plane) == 1) {
       record_port_loss(nic, paths, route.plane, now);
     }
@@ -260,7 +267,8 @@ void PathHealth::record_link_outage(NicContext& nic, const PeerPaths& paths, con
                                     Picoseconds now) {
   const Component link = Component::make_link(paths.leaf, route.label, route.plane);
   if (nic.profile->paths.retires_links && nic.profile->label_count > 1 && !link.is_local(nic) &&
-      (nic.up_planes & link.get_plane_bit()) != 0 &&
+      (nic.up_planes & ~directory_.find_planes(*nic.profile, paths.links, route.label) &
+       link.get_plane_bit()) != 0 &&
       route.send_time >= table_.get_health(link).get_change_time()) {
     record_failure(nic, link, paths.peer, Evidence::kOutage, now);
   }
@@ -334,99 +342,6 @@ void PathHealth::record_timely_planes(NicContext& nic, const PeerPaths& paths, P
   });
 }
 
-void PathHealth::report_loss(NicContext& nic, const PeerPaths& paths, const SentRoute& route,
-                             Picoseconds now) {
-  const ComponentHealth health =
-      table_.get_health(Component::make_link(paths.leaf, route.label, route.plane));
-  // A loss that a wider component explains by now needs no report, and a second one within a round
-  // trip is rarely a second faulty link.
-  if (!nic.profile->paths.retires_links || !health.is_retired() || now < next_report_time_ ||
-      table_.get_health(Component::make_link(nic.location.leaf, route.label, route.plane))
-          .is_retired()) {
-    return;
-  }
-  next_report_time_ = now + nic.profile->round_trip;
-  const auto send_report = [&](std::uint32_t near_leaf, NicId near_nic, std::uint32_t far_leaf) {
-    const NicId arbiter =
-        LinkArbiter::find_arbiter(*nic.profile->topology, near_leaf, route.plane, route.label);
-    send_link_packet(nic, PacketKind::kLossReport, arbiter,
-                     {route.plane, route.label, near_nic, far_leaf},
-                     health.is_probed() ? HeaderFlags::kIsRouteDown : 0);
-  };
-  send_report(nic.location.leaf, nic.id, paths.leaf);
-  send_report(paths.leaf, paths.peer, nic.location.leaf);
-}
-
-void PathHealth::notify_leaf(NicContext& nic, const LinkFields& link, std::uint8_t flags) const {
-  for (const NicId neighbor : nic.profile->topology->get_leaf_nics(nic.location.leaf)) {
-    if (neighbor != nic.id &&
-        (nic.profile->get_location(neighbor).plane_mask >> link.plane & 1) != 0) {
-      send_link_packet(nic, PacketKind::kLinkNotice, neighbor, link, flags);
-    }
-  }
-}
-
-void PathHealth::send_link_packet(NicContext& nic, PacketKind kind, NicId destination,
-                                  const LinkFields& link, std::uint8_t flags) const {
-  const PlaneMask usable_planes = get_usable_planes(nic);
-  const PlaneMask planes =
-      select_nonempty(usable_planes & ~(PlaneMask{1} << link.plane), usable_planes);
-  const std::uint32_t spine_count = nic.profile->label_count;
-  const std::uint32_t other_spine =
-      (link.spine + 1 + nic.draw_below(spine_count - 1)) % spine_count;
-  PacketHeader& header = nic.queue_control_packet(
-      kind, destination, nic.ports.take_in_rotation(planes, 1), other_spine);
-  header.flags = flags;
-  header.link = link;
-}
-
-void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header, Picoseconds now) {
-  const Profile& profile = *nic.profile;
-  LinkFields fields = header.link;
-  if (!profile.paths.retires_links || fields.plane >= profile.plane_count ||
-      fields.spine >= profile.label_count ||
-      fields.far_leaf >= profile.topology->get_leaf_count()) {
-    ++nic.counters.rejected_packets;
-    return;
-  }
-  if (header.kind == PacketKind::kLossReport) {
-    test_reported_link(nic, header, now);
-    if (arbiter_.record_report(profile, fields, now)) {
-      fields.far_leaf = nic.location.leaf;
-    } else if (!arbiter_.is_route_at_fault(profile, fields, now)) {
-      return;
-    }
-  }
-  const Component port = Component::make_port(nic.id, fields.plane);
-  const Component local_link = Component::make_link(nic.location.leaf, fields.spine, fields.plane);
-  const Component link = Component::make_link(fields.far_leaf, fields.spine, fields.plane);
-  const NicId target =
-      LinkArbiter::find_arbiter(*profile.topology, fields.far_leaf, fields.plane, fields.spine);
-  if (header.kind == PacketKind::kLinkNotice &&
-      (header.flags & HeaderFlags::kIsLossConfirmed) != 0) {
-    update_health(nic, local_link, target, now, &ComponentHealth::record_remote_failure,
-                  static_cast<std::uint8_t>(nic.draw_below(256)));
-    return;
-  }
-  if (header.kind == PacketKind::kLinkNotice &&
-      (header.flags & HeaderFlags::kIsLinkRestored) != 0) {
-    if (table_.get_health(local_link).is_loss_confirmed()) {
-      update_health(nic, local_link, target, now, &ComponentHealth::record_passed_test);
-    }
-    return;
-  }
-  for (const Component component : {port, local_link, link}) {
-    if (table_.get_health(component).get_state() != ComponentHealth::State::kInUse) {
-      return;
-    }
-  }
-  const std::uint8_t flags = header.flags & HeaderFlags::kIsRouteDown;
-  if (header.kind == PacketKind::kLossReport) {
-    notify_leaf(nic, fields, flags);
-  }
-  record_failure(nic, link, target, flags != 0 ? Evidence::kOutage : Evidence::kLoss, now);
-}
-
 // A flapping port is retired, unless half of the ports to the same peer are.
 void PathHealth::record_answer(NicContext& nic, Component component, NicId source,
                                Picoseconds now) {
@@ -484,7 +399,7 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
         (is_port_suspect &&
          (is_lossy_link || earlier.get_state() == ComponentHealth::State::kSuspect))) {
       update_health(nic, component, header.source, now, &ComponentHealth::cancel_failure);
-    } else if (!is_delayed) {
+    } else if (!is_delayed || earlier.is_reported()) {
       is_route_lossy |= is_lossy_link && !earlier.has_penalty() && !component.is_local(nic);
       record_answer(nic, component, header.source, now);
     } else if (component.is_port()) {
@@ -504,6 +419,7 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
   }
   apply_answer(Component::make_port(header.source, plane));
   if (profile.paths.retires_links && leaf != nic.location.leaf) {
+    unanswered_planes_ &= ~(PlaneMask{1} << plane);
     apply_answer(Component::make_link(nic.location.leaf, header.label, plane));
     apply_answer(Component::make_link(leaf, header.label, plane));
   }
@@ -555,8 +471,8 @@ void PathHealth::record_retired_arrival(NicContext& nic, std::uint32_t plane, Pi
 // Requires a local port that is down.
 void PathHealth::probe_directions(NicContext& nic, Entry& entry, Picoseconds now) const {
   const Profile& profile = *nic.profile;
-  const PlaneMask other_planes = nic.up_planes & ~table_.get_summary().advertisement.retired_planes;
-  const NicId target = remote_peer_ != nic.id ? remote_peer_ : recent_peer_;
+  const PlaneMask other_planes = nic.up_planes & ~table_.get_summary().retired_planes;
+  const NicId target = find_local_target(nic);
   // Senders use the port until they learn of its retirement, so a port that still receives usually
   // has had data since. After idle time they may have learnt it from an earlier write.
   const bool may_receive =
@@ -585,8 +501,8 @@ void PathHealth::probe_directions(NicContext& nic, Entry& entry, Picoseconds now
 }
 
 // A peer on the same leaf would not show that the leaf's uplinks work.
-NicId PathHealth::find_local_target(const NicContext& nic, Component component) const {
-  return remote_peer_ != nic.id || !component.is_port() ? remote_peer_ : recent_peer_;
+NicId PathHealth::find_local_target(const NicContext& nic) const {
+  return remote_peer_ != nic.id ? remote_peer_ : recent_peer_;
 }
 
 void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now,
@@ -594,7 +510,7 @@ void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now
   const Component component = entry.component;
   NicId target = entry.probe_target;
   if (component.is_local(nic)) {
-    target = find_local_target(nic, component);
+    target = find_local_target(nic);
   } else if (!component.is_port() && !entry.health.needs_initial_probe() &&
              nic.draw_below(2) == 0) {
     // The fault may be the target's own port.
@@ -622,27 +538,64 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
     recent_peer_ = sender;
     remote_peer_ = profile.get_location(sender).leaf != nic.location.leaf ? sender : remote_peer_;
   }
+  // Only beside traffic: the queries of idle NICs would keep each other active.
+  if (now >= next_query_time_) {
+    query_arbiter(nic, now);
+  }
+  run_table_timers(nic, now);
+}
+
+// Returns false if the entry is needless: that of a local link if its whole plane is silent, and
+// that of a route if the arbiter of one of its links has taken over.
+bool PathHealth::probe_component(NicContext& nic, Entry& entry, Picoseconds min_interval,
+                                 Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const Component component = entry.component;
+  ComponentHealth& health = entry.health;
+  // Behind a retired port of the NIC, no other component could answer.
+  const bool is_plane_probed = ((profile.is_fabric() ? get_usable_planes(nic) : nic.up_planes) &
+                                component.get_plane_bit()) != 0;
+  if (component.is_port()) {
+    if (profile.is_fabric() && component.is_local(nic) && health.is_retired()) {
+      probe_directions(nic, entry, now);
+    } else if (is_plane_probed) {
+      send_probe(nic, entry, now);
+    }
+    // A retired port costs more than a retired link.
+    health.record_probe(now + std::max(profile.plane_probe_interval, min_interval));
+    return true;
+  }
+  if (component.is_local(nic)) {
+    if (is_plane_probed ? !probe_local_link(nic, entry, now) : health.is_reported()) {
+      return false;
+    }
+  } else if ((directory_.find_planes(profile, directory_.find_leaf(component.get_node()),
+                                     component.get_spine()) &
+              component.get_plane_bit()) != 0) {
+    return false;
+  } else if (is_plane_probed) {
+    send_probe(nic, entry, now);
+  }
+  health.record_probe(now + (health.needs_initial_probe()
+                                 ? get_min_rtt(profile) * (health.is_reported() ? 2 : 1)
+                                 : std::max(profile.probe_interval, min_interval)));
+  return true;
+}
+
+void PathHealth::run_table_timers(NicContext& nic, Picoseconds now) {
+  const Profile& profile = *nic.profile;
   const Picoseconds min_interval =
       kHeaderSlotsPerRouteProbe * profile.header_time *
       std::ranges::count_if(table_.get_entries(), &ComponentHealth::is_probed, &Entry::health);
-  // Behind a retired port of the NIC, no other component could answer.
-  const PlaneMask probed_planes = profile.is_fabric() ? get_usable_planes(nic) : nic.up_planes;
   Picoseconds next_time = kNever;
+  PlaneMask silent_planes = 0;
   table_.update_entries(nic, now, [&](Entry& entry) {
     ComponentHealth& health = entry.health;
     if (health.get_due_time() <= now && health.is_probed()) {
-      if (profile.is_fabric() && entry.component.is_port() && entry.component.is_local(nic) &&
-          health.is_retired()) {
-        probe_directions(nic, entry, now);
-      } else if ((probed_planes & entry.component.get_plane_bit()) != 0) {
-        send_probe(nic, entry, now);
+      if (!probe_component(nic, entry, min_interval, now)) {
+        silent_planes |= entry.component.is_local(nic) ? entry.component.get_plane_bit() : 0;
+        return false;
       }
-      // A retired port costs more than a retired link.
-      const Picoseconds interval =
-          entry.component.is_port() ? profile.plane_probe_interval : profile.probe_interval;
-      health.record_probe(now + (health.needs_initial_probe() && !entry.component.is_port()
-                                     ? get_min_rtt(profile)
-                                     : std::max(interval, min_interval)));
     } else if (health.is_test_due(now) && start_due_test(nic, entry, now)) {
       next_time = std::min(next_time, health.is_tested() ? kNever : now + profile.probe_interval);
       return true;
@@ -654,7 +607,13 @@ void PathHealth::run_timers(NicContext& nic, NicId sender, Picoseconds now) {
     return true;
   });
   // The table is scanned a few times in each interval, however many entries are probed.
-  next_timer_time_ = std::max(next_time, now + min_interval / 16);
+  table_time_ = std::max(next_time, now + min_interval / 16);
+  next_timer_time_ =
+      std::min(table_time_, directory_.get_local_links().empty() ? kNever : next_query_time_);
+  publish_links(nic);
+  if (remote_peer_ != nic.id && profile.balances_planes()) {
+    record_silent_ports(nic, silent_planes, now);
+  }
 }
 
 }  // namespace spray::transport

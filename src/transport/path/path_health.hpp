@@ -3,10 +3,11 @@
 #include <functional>
 #include <optional>
 
-#include "transport/path/component_table.hpp"
+#include "transport/path/drain_schedule.hpp"
 #include "transport/path/link_arbiter.hpp"
 #include "transport/path/loss_tester.hpp"
 #include "transport/path/peer_paths.hpp"
+#include "transport/path/step_predictor.hpp"
 
 namespace spray::transport {
 
@@ -19,7 +20,8 @@ struct SentRoute {
 
 // Decides which routes a NIC uses. It attributes each lost, late or trimmed packet to the narrowest
 // component that explains the symptoms so far, whose ComponentHealth then responds. Probes are sent
-// and loss tests are started only beside other traffic, so an idle NIC soon has no timer.
+// and loss tests are started only beside other traffic, after a report and in a scan before the
+// next step, so an idle NIC soon has no timer.
 class PathHealth {
  public:
   PathHealth(const Profile& profile, NicId nic)
@@ -27,7 +29,7 @@ class PathHealth {
 
   // Never empty: when every port is retired, their states carry no information.
   [[nodiscard]] PlaneMask get_usable_planes(const NicContext& nic) const {
-    return select_nonempty(nic.up_planes & ~table_.get_summary().advertisement.retired_planes,
+    return select_nonempty(nic.up_planes & ~table_.get_summary().retired_planes,
                            nic.get_up_planes());
   }
   // These two add the retired ports of which that direction works.
@@ -62,21 +64,19 @@ class PathHealth {
   }
   // The subset of `planes` that reaches the peer. Never empty if `planes` is not.
   [[nodiscard]] static PlaneMask get_usable_planes(const PeerPaths& paths, PlaneMask planes) {
-    return select_nonempty(planes & ~(paths.avoided_planes | paths.advertisement.retired_planes),
-                           planes);
+    return select_nonempty(planes & ~(paths.avoided_planes | paths.advertised_planes), planes);
   }
   // The planes in which this NIC or the peer rules out the route with `label`.
   [[nodiscard]] PlaneMask find_retired_routes(const NicContext& nic, const PeerPaths& paths,
                                               std::uint32_t label) const {
-    if (paths.leaf == nic.location.leaf) {
-      return 0;
-    }
-    PlaneMask planes = table_.may_have_link(label) ? find_avoided_links(nic, paths, label) : 0;
-    if (paths.advertisement.retired_links[0] != kNoLink) {
-      planes |= find_advertised_links(paths, label);
-    }
-    return planes;
+    return (table_.may_have_link(label) || directory_.may_have_link(paths.links, label)) &&
+                   paths.leaf != nic.location.leaf
+               ? find_avoided_links(nic, paths, label)
+               : 0;
   }
+  // A random label, whose routes in `planes` are usable unless most are not.
+  [[nodiscard]] std::uint16_t draw_usable_label(NicContext& nic, const PeerPaths& paths,
+                                                PlaneMask planes) const;
 
   // The longest excess delay that is known of the routes with `label` in `planes`.
   [[nodiscard, gnu::noinline]] Picoseconds find_excess_delay(const NicContext& nic,
@@ -85,16 +85,30 @@ class PathHealth {
                                                              std::uint32_t label) const;
   [[nodiscard]] bool has_penalties() const { return table_.get_summary().penalty_count != 0; }
   [[nodiscard]] std::size_t get_retired_link_count() const {
-    return table_.get_summary().retired_link_count;
+    return table_.get_summary().retired_link_count + directory_.count_route_links();
   }
 
   [[nodiscard]] PlaneMask get_advertised_planes(const NicContext& nic) const {
-    return (table_.get_summary().advertisement.retired_planes |
+    return (table_.get_summary().retired_planes |
             (nic.profile->paths.retires_planes ? nic.location.plane_mask & ~nic.up_planes : 0)) &
            ~table_.get_summary().receive_only_planes;
   }
   [[nodiscard]] PathAdvertisement get_advertisement(const NicContext& nic) const {
-    return {get_advertised_planes(nic), table_.get_summary().advertisement.retired_links};
+    return {get_advertised_planes(nic), directory_.get_advertisement()};
+  }
+  void record_advertisement(NicContext& nic, PeerPaths& paths, const PacketHeader& ack,
+                            Picoseconds now) {
+    paths.advertised_planes = ack.ack.advertisement.retired_planes;
+    if (ack.ack.advertisement.links.digest != paths.links.digest &&
+        nic.profile->paths.retires_links) [[unlikely]] {
+      update_peer_links(nic, paths, ack, now);
+    }
+  }
+  void record_post(const Profile& profile, Picoseconds now) {
+    if (profile.paths.retires_links) {
+      scan_time_ = steps_.record_post(profile, scan_time_, now);
+      update_wake_time();
+    }
   }
 
   // In picoseconds. See MinRttEstimator.
@@ -146,13 +160,23 @@ class PathHealth {
   // many senders may lose too few packets to find such a port.
   [[gnu::noinline]] void record_silent_ports(NicContext& nic, PlaneMask planes, Picoseconds now);
 
+  void add_drain(const NicContext& nic, const Drain& drain, Picoseconds now) {
+    drains_.add_drain(*nic.profile, drain);
+    update_drains(nic, now);
+  }
+  // After a crash the operator repeats the notices.
+  void take_drains(PathHealth& other) {
+    drains_ = std::move(other.drains_);
+    wake_time_ = drains_.get_memory_size() == 0 ? kNever : Picoseconds{0};
+  }
+
   void handle_link_signal(NicContext& nic, std::uint32_t plane, bool is_up, Picoseconds now);
   // `paths` is null if there is no connection to the source of the reply. If that peer
   // `was_silent`, the route may be the only one, and its hold-downs end.
   void handle_probe_reply(NicContext& nic, PeerPaths* paths, const PacketHeader& header,
                           std::uint32_t plane, bool was_silent, Picoseconds now);
   [[nodiscard]] bool is_port_retired(std::uint32_t plane) const {
-    return (table_.get_summary().advertisement.retired_planes >> plane & 1) != 0;
+    return (table_.get_summary().retired_planes >> plane & 1) != 0;
   }
   // A data packet has arrived on the retired port of `plane`.
   [[gnu::noinline]] void record_retired_arrival(NicContext& nic, std::uint32_t plane,
@@ -168,34 +192,39 @@ class PathHealth {
   // `sender` has just sent data to this NIC, or is this NIC.
   [[gnu::noinline]] void run_timers(NicContext& nic, NicId sender, Picoseconds now);
 
-  [[nodiscard]] Picoseconds get_test_deadline() const { return tester_.get_next_deadline(); }
-  [[gnu::noinline]] void run_tests(NicContext& nic, Picoseconds now);
+  // Of what also runs while the NIC is idle.
+  [[nodiscard]] Picoseconds get_next_deadline() const {
+    return std::min({tester_.get_next_deadline(), wake_time_,
+                     table_time_ <= active_end_time_ ? table_time_ : kNever});
+  }
+  // Of the next scan, or of a drain's start or end.
+  [[nodiscard]] Picoseconds get_wake_time() const { return wake_time_; }
+  [[gnu::noinline]] void run_deadlines(NicContext& nic, Picoseconds now);
 
   void prefetch_routes() const { table_.prefetch_entries(); }
   [[nodiscard]] std::size_t get_memory_size() const {
-    return table_.get_memory_size() + arbiter_.get_memory_size() + tester_.get_memory_size();
+    return table_.get_memory_size() + arbiter_.get_memory_size() + tester_.get_memory_size() +
+           directory_.get_memory_size() + drains_.get_memory_size();
   }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_timer_time_, symptom_runs_, recent_peer_, remote_peer_, last_loss_leaf_,
-            last_symptom_link_, table_, min_rtt_, next_report_time_, arbiter_, tester_,
-            next_test_time_, tests_peer_ports_);
+    archive(next_timer_time_, table_time_, symptom_runs_, recent_peer_, remote_peer_,
+            last_loss_leaf_, last_symptom_link_, table_, min_rtt_, next_report_time_, arbiter_,
+            tester_, next_test_time_, tests_peer_ports_, directory_, active_end_time_, wake_time_,
+            drains_, scan_time_, steps_, next_scan_packet_count_, next_query_time_, queried_link_,
+            unanswered_planes_);
   }
 
  private:
   using Entry = ComponentTable::Entry;
 
-  [[nodiscard]] static PlaneMask find_advertised_links(const PeerPaths& paths,
-                                                       std::uint32_t label) {
-    PlaneMask planes = 0;
-    for (const LinkCode link : paths.advertisement.retired_links) {
-      if (link != kNoLink && (link & kLinkSpineMask) == (label & kLinkSpineMask)) {
-        planes |= PlaneMask{1} << (link >> kLinkSpineBits);
-      }
-    }
-    return planes;
+  void update_wake_time() { wake_time_ = std::min(scan_time_, drains_.get_next_change_time()); }
+  void update_drains(const NicContext& nic, Picoseconds now) {
+    table_.set_base_summary(nic, drains_.advance_time(nic, now));
+    update_wake_time();
   }
+
   // These two call `visit` with the entries, of all planes, at both ends of the route to a peer.
   template <typename Visitor>
   void visit_ports(const NicContext& nic, NicId peer, Visitor visit) const;
@@ -214,8 +243,10 @@ class PathHealth {
     table_.update_entry(nic, component, now, [&](Entry& entry) {
       entry.probe_target = probe_target;
       std::invoke(update, entry.health, get_scale(*nic.profile, component), arguments..., now);
-      next_timer_time_ = std::min(next_timer_time_, entry.health.get_due_time());
+      table_time_ = std::min(table_time_, entry.health.get_due_time());
+      next_timer_time_ = std::min(next_timer_time_, table_time_);
     });
+    publish_links(nic);
   }
   [[nodiscard]] std::optional<Component> find_penalized_port(const NicContext& nic,
                                                              const PeerPaths& paths,
@@ -232,14 +263,29 @@ class PathHealth {
   void send_probe(NicContext& nic, const Entry& entry, Picoseconds now,
                   std::optional<std::uint32_t> reply_plane = std::nullopt) const;
   void postpone_probes(NicContext& nic, std::uint32_t plane, Picoseconds rtt, Picoseconds now);
+  [[nodiscard]] bool probe_component(NicContext& nic, Entry& entry, Picoseconds min_interval,
+                                     Picoseconds now);
+  void run_table_timers(NicContext& nic, Picoseconds now);
   void probe_directions(NicContext& nic, Entry& entry, Picoseconds now) const;
+  // The NIC to which a probe of a local port goes, or this NIC if none is known.
+  [[nodiscard]] NicId find_local_target(const NicContext& nic) const;
+  void record_answer(NicContext& nic, Component component, NicId source, Picoseconds now);
+
+  // path_links.cpp
+  [[gnu::noinline]] void update_peer_links(NicContext& nic, PeerPaths& paths,
+                                           const PacketHeader& ack, Picoseconds now);
+  void send_link_list(NicContext& nic, const PacketHeader& request) const;
   void send_link_packet(NicContext& nic, PacketKind kind, NicId destination, const LinkFields& link,
                         std::uint8_t flags) const;
-
-  void notify_leaf(NicContext& nic, const LinkFields& link, std::uint8_t flags) const;
-  // The NIC to which a probe of a local component goes, or this NIC if none is known.
-  [[nodiscard]] NicId find_local_target(const NicContext& nic, Component component) const;
-  void record_answer(NicContext& nic, Component component, NicId source, Picoseconds now);
+  void send_notice(NicContext& nic, NicId destination, Component link) const;
+  // Notifies the leaf of the changes in the links whose arbiter this NIC is.
+  void publish_links(NicContext& nic);
+  bool set_local_link(const NicContext& nic, Component link, bool is_retired);
+  void handle_notice(NicContext& nic, Component link, std::uint8_t flags, Picoseconds now);
+  void handle_report(NicContext& nic, Component link, const PacketHeader& header, Picoseconds now);
+  void query_arbiter(NicContext& nic, Picoseconds now);
+  [[nodiscard]] bool probe_local_link(NicContext& nic, const Entry& entry, Picoseconds now);
+  void scan_links(NicContext& nic, Picoseconds now);
 
   // path_tests.cpp
   void test_reported_link(NicContext& nic, const PacketHeader& header, Picoseconds now);
@@ -248,14 +294,25 @@ class PathHealth {
   [[nodiscard]] bool is_port_testable(const NicContext& nic, Component port) const;
   bool start_due_test(NicContext& nic, Entry& entry, Picoseconds now);
 
-  Picoseconds next_timer_time_ = kNever;
+  Picoseconds next_timer_time_ = kNever;  // Of the table or of a query.
+  Picoseconds table_time_ = kNever;
+  Picoseconds active_end_time_{-1};  // Until then the timers run without traffic too.
+  Picoseconds wake_time_ = kNever;
   LossTester tester_;
   SymptomRuns symptom_runs_;  // Counts only those to a different leaf than the one before.
   NicId recent_peer_;         // Probe targets that answered lately; this NIC if there is none.
   NicId remote_peer_;
   std::uint32_t last_loss_leaf_ = kNoIndex;
   ComponentTable table_;
+  LinkDirectory directory_;
   MinRttEstimator min_rtt_;
+  DrainSchedule drains_;
+  StepPredictor steps_;
+  Picoseconds scan_time_ = kNever;
+  std::uint64_t next_scan_packet_count_ = 0;  // Of Counters::data_packets.
+  Picoseconds next_query_time_{0};
+  Component queried_link_ = kNoComponent;  // Until its notice arrives.
+  PlaneMask unanswered_planes_ = 0;  // By any other leaf, since probe_local_link's last round.
   Picoseconds next_report_time_{0};
   Picoseconds next_test_time_{0};  // Of a reported link.
   Component last_symptom_link_ = Component::make_link(kNoIndex, 0);

@@ -13,25 +13,6 @@ constexpr std::uint32_t kMinNewExcessCount = 4;
 // trips.
 constexpr std::int64_t kTestPauseRttCount = 32;
 
-// A NIC with a port in `plane` on a random leaf other than its own and, if possible, `other_leaf`.
-// The last leaf may have none, if each NIC is in one plane.
-std::optional<NicId> draw_remote_nic(NicContext& nic, std::uint32_t plane,
-                                     std::uint32_t other_leaf) {
-  const Topology& topology = *nic.profile->topology;
-  const std::uint32_t leaf_count = topology.get_leaf_count();
-  const auto get_leaf = [&](std::uint32_t offset) {
-    return (nic.location.leaf + 1 + offset % (leaf_count - 1)) % leaf_count;
-  };
-  const std::uint32_t offset = nic.draw_below(leaf_count - 1);
-  const std::uint32_t leaf = get_leaf(get_leaf(offset) == other_leaf ? offset + 1 : offset);
-  if (std::ranges::none_of(topology.get_leaf_nics(leaf), [&](NicId other) {
-        return (topology.get_location(other).plane_mask >> plane & 1) != 0;
-      })) {
-    return std::nullopt;
-  }
-  return LinkArbiter::find_arbiter(topology, leaf, plane, nic.draw_below(kNoIndex));
-}
-
 }  // namespace
 
 // Only the arbiter tests a link of its leaf: the tests of all its NICs would fill the link. It
@@ -50,12 +31,16 @@ void PathHealth::test_reported_link(NicContext& nic, const PacketHeader& header,
 void PathHealth::start_link_test(NicContext& nic, Component link, std::uint32_t other_leaf,
                                  std::uint32_t probe_count, Picoseconds now) {
   const std::uint32_t spine_count = nic.profile->label_count;
-  if (spine_count == 1 || nic.profile->topology->get_leaf_count() == 1) {
+  if (spine_count == 1) {
     return;
   }
   const auto sibling_spine = static_cast<std::uint16_t>(
       (link.get_spine() + 1 + nic.draw_below(spine_count - 1)) % spine_count);
-  const std::optional<NicId> target = draw_remote_nic(nic, link.get_plane(), other_leaf);
+  const std::uint32_t offset = nic.draw_below(kNoIndex - 1);
+  std::optional<NicId> target = LinkArbiter::draw_remote_nic(nic, link.get_plane(), offset);
+  if (target && nic.profile->get_location(*target).leaf == other_leaf) {
+    target = LinkArbiter::draw_remote_nic(nic, link.get_plane(), offset + 1);
+  }
   if (!target) {
     return;
   }
@@ -70,7 +55,7 @@ void PathHealth::start_link_test(NicContext& nic, Component link, std::uint32_t 
 // The tests of many senders would fill their peer's port.
 bool PathHealth::is_port_testable(const NicContext& nic, Component port) const {
   return nic.profile->is_fabric() && (get_usable_planes(nic) & ~port.get_plane_bit()) != 0 &&
-         (port.is_local(nic) ? find_local_target(nic, port) != nic.id : tests_peer_ports_);
+         (port.is_local(nic) ? find_local_target(nic) != nic.id : tests_peer_ports_);
 }
 
 // Returns whether the test that is due for `entry` is running, or waits for the tester.
@@ -88,8 +73,7 @@ bool PathHealth::start_due_test(NicContext& nic, Entry& entry, Picoseconds now) 
     const std::uint16_t label = nic.draw_label();
     tester_.start_test(
         {.subject = component.key,
-         .target =
-             component.is_local(nic) ? find_local_target(nic, component) : component.get_node(),
+         .target = component.is_local(nic) ? find_local_target(nic) : component.get_node(),
          .route = {component.get_plane(), label},
          .sibling = {nic.draw_plane(get_usable_planes(nic) & ~component.get_plane_bit()), label},
          .duration = health.get_test_duration(get_scale(profile, component))},
@@ -103,7 +87,16 @@ bool PathHealth::start_due_test(NicContext& nic, Entry& entry, Picoseconds now) 
   return true;
 }
 
-void PathHealth::run_tests(NicContext& nic, Picoseconds now) {
+void PathHealth::run_deadlines(NicContext& nic, Picoseconds now) {
+  if (scan_time_ <= now) {
+    scan_links(nic, now);
+  }
+  if (wake_time_ <= now) {
+    update_drains(nic, now);
+  }
+  if (table_time_ <= std::min(active_end_time_, now)) {
+    run_table_timers(nic, now);
+  }
   while (const std::optional<LossTester::Result> result = tester_.poll_result(nic, now)) {
     const Component component = {result->test.subject};
     const ComponentHealth earlier = table_.get_health(component);
@@ -122,12 +115,6 @@ void PathHealth::run_tests(NicContext& nic, Picoseconds now) {
     update_health(
         nic, component, result->test.target, now,
         is_lossy ? &ComponentHealth::record_failed_test : &ComponentHealth::record_passed_test);
-    if (!component.is_port() && is_lossy == is_new_link &&
-        LinkArbiter::find_arbiter(*nic.profile->topology, nic.location.leaf, component.get_plane(),
-                                  component.get_spine()) == nic.id) {
-      notify_leaf(nic, {component.get_plane(), component.get_spine(), nic.id, nic.location.leaf},
-                  is_lossy ? HeaderFlags::kIsLossConfirmed : HeaderFlags::kIsLinkRestored);
-    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "transport/path/link_directory.hpp"
 #include "transport/recovery/min_rtt_estimator.hpp"
 
 namespace spray::transport {
@@ -41,10 +42,11 @@ struct PeerPaths {
 
   NicId peer = 0;
   std::uint32_t leaf = 0;
-  PlaneMask avoided_planes = 0;  // By the next stripe, for the state of either end's ports.
-  PathAdvertisement advertisement = kEmptyAdvertisement;  // From the peer's latest ACK.
-  SymptomRuns symptom_runs;
-  PeerRtt rtt;
+  PlaneMask avoided_planes = 0;     // By the next stripe, for the state of either end's ports.
+  PlaneMask advertised_planes = 0;  // Retired, by the peer's latest ACK.
+  PeerLinks links{};
+  SymptomRuns symptom_runs{};
+  PeerRtt rtt{};
   // Picoseconds by which the next stripe can be late without delaying the connection.
   CompactNumber slack{};
   // The route of the probe that ended a silence. It carries everything until data gets through.

@@ -44,6 +44,19 @@ std::uint32_t get_scheduled_spine(const NicContext& nic, const RouteRequest& req
       request.now, nic.profile->loss_deadline);
 }
 
+// A port that idles for the slot of a retired route risks no queue. On a 1:1 leaf at full load the
+// queues of detours cost about two round trips, so the rest of the backlog must gain more.
+bool is_idling_cheap(const Profile& profile, const PathHealth& health,
+                     const RouteRequest& request) {
+  const float retired_share = static_cast<float>(health.get_retired_link_count()) /
+                              static_cast<float>(profile.port_count * profile.label_count);
+  if (profile.paces_uplinks || profile.label_count > profile.topology->get_config().nics_per_leaf) {
+    return retired_share <= 1.0F / 64;
+  }
+  return retired_share <= 0.25F && retired_share * static_cast<float>(request.nic_backlog) <=
+                                       2 * profile.byte_rate * convert_to_float(profile.round_trip);
+}
+
 }  // namespace
 
 SpineSequence SourceRoutePolicy::plan_write(const Profile& profile, const WriteRequest& request,
@@ -98,11 +111,7 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
       return {ready_planes, spine};
     }
   }
-  // A port that idles for this slot gives up exactly the capacity that its plane has lost, and
-  // risks no queue. That is too costly only if the lost share is large.
-  constexpr std::uint32_t kRoutesPerIdleSlot = 64;
-  const bool is_loss_small = health.get_retired_link_count() * kRoutesPerIdleSlot <=
-                             std::size_t{profile.port_count} * profile.label_count;
+  const bool is_loss_small = is_idling_cheap(profile, health, request);
   if (!is_loss_small && !profile.paces_uplinks) {
     detour_limiter_.allocate_state(profile);
   }

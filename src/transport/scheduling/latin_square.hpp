@@ -14,7 +14,7 @@ namespace spray::transport {
                                                         const WriteRequest& request) {
   // Until each spine has had several stripes, the random walk that the square prevents is shorter
   // than the uplink queue that it causes.
-  constexpr std::uint64_t kMinStripesPerSpine = 8;
+  constexpr std::uint64_t kMinStripesPerSpine = 5;
   const AllToAllHint hint = permute_ranks(profile, request.all_to_all);
   const std::uint32_t spine_count = profile.label_count;
   if (hint.group_size < 3 ||
