@@ -77,14 +77,4 @@ and until then a resume asks for a quorum that it may not need. And every later 
 The second copy went half the ranks away, which is a guess about failure domains: ranks follow the order of the joins. With `--zone` the first two targets are in another zone, starting at the
 member's index within its own, so that they spread evenly. Scanning from the old target for the first member of another zone would have sent a whole rack's copies to one machine.
 
-## Not done: replay without a spare
-
-With no spare, a loss rolls every owner back. To let the survivors replay instead, the unit of replay must be a leaf and not a rank:
-
-1. Owners always log their outbound batches, by destination leaf. A rank's own batches are not logged today, and need not be: the lost leaves are replayed together.
-2. The coordinator deals the lost leaves to the survivors. Each restores its share into a second partition, and the shares run the missed rounds as a small exchange of their own, fed from the logs.
-   The survivors are stalled anyway, so the replay has all their cores: about 1/(N - 1) of one owner's computing since the checkpoint, plus a barrier for each round.
-3. At the stalled round each survivor merges the partitions, and a new plan starts from memory instead of from images.
-
-Step 3 needs `Partition` to adopt leaves between rounds, and step 1 needs the exchange to keep batches by leaf. Running the lost rank whole on one survivor needs neither, but that owner then takes
-twice as long in every round until the next checkpoint, which should cost about as much as the rollback (not measured).
+[survivor-replay.md](survivor-replay.md) has the recovery without a spare.

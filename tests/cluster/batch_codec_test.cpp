@@ -84,12 +84,14 @@ TEST(ParcelCodecTest, EachLeafGetsItsBatchesFromEarlyAndLateParcels) {
       traffic = [{pattern = "all-to-all", size = "64KiB"}])"));
   const std::vector<std::uint32_t> leaf_owners{1, 0, 0, 1};
   constexpr std::size_t kMinEarlySize = 1000;
-  ParcelWriter writer(model, leaf_owners, 2);
+  ParcelWriter writer(leaf_owners, 2);
   std::vector<Parcel> parcels;
   std::multiset<std::uint64_t> expected_dumps;
   visit_remote_batches(model, [&](const engine::Batch& batch) {
     expected_dumps.insert(compute_checksum(dump_batch(batch)));
-    for (const Parcel& parcel : writer.add_batches({&batch, 1}, kMinEarlySize)) {
+    for (const Parcel& parcel : writer.add_batches(
+             encode_batches(model, {&batch, 1}), [](std::uint32_t) { return true; },
+             kMinEarlySize)) {
       EXPECT_GE(parcel.contents.size(), kMinEarlySize);
       EXPECT_EQ(parcel.destination, leaf_owners[batch.destination_leaf]);
       parcels.push_back(parcel);

@@ -95,10 +95,12 @@ TEST_F(DecoderFuzzTest, AcceptedBatchesStayInsideTheFabric) {
     scenario.job.payload = seed == 3 ? PayloadMode::kBytes : PayloadMode::kSynthetic;
     const engine::Model model(scenario);
     const std::vector<std::uint32_t> leaf_owners(model.topology.get_leaf_count());
-    ParcelWriter writer(model, leaf_owners, 1);
+    ParcelWriter writer(leaf_owners, 1);
     std::vector<Bytes> corpus{Bytes{}};
     visit_remote_batches(model, [&](const engine::Batch& batch) {
-      corpus.push_back(*writer.add_batches({&batch, 1}, 0).at(0).storage);
+      const auto accept_leaf = [](std::uint32_t) { return true; };
+      corpus.push_back(
+          *writer.add_batches(encode_batches(model, {&batch, 1}), accept_leaf, 0).at(0).storage);
     });
     const auto check_batch = [&](const engine::Batch& batch) {
       for (const fabric::Packet& packet : batch.packets) {

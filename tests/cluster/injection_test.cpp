@@ -45,7 +45,8 @@ class InjectionTest : public ::testing::Test {
       context.round_results.push_value(std::move(data));
     };
     context.publish_progress = [](const WorkerProgress&) {};
-    OwnerLoop(scenario, context, images, {}).run_rounds();
+    OwnerState state(scenario, *plan);
+    OwnerLoop(state, context, images, {}).run_rounds();
     return reports;
   }
 

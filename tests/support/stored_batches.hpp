@@ -22,8 +22,8 @@ class StoredBatches {
   }
 
   [[nodiscard]] engine::OutboundHandler make_handler() {
-    return [this](std::span<const engine::Batch> batches) {
-      for (const engine::Batch& batch : batches) {
+    return [this](const engine::LeafOutput& output) {
+      for (const engine::Batch& batch : output.remote_batches) {
         outbound_.emplace_front(batch, reverses_packets_);
       }
     };

@@ -31,7 +31,8 @@ class AssignmentBuilder {
         }
         ++tried_count;
         const std::uint32_t worker = leaves_[leaf].preferred_workers[choice];
-        if (has_memory(worker, leaf) && estimate_times(worker, leaf).first <= max_time) {
+        if (worker != LeafDemand::kNoWorker && has_memory(worker, leaf) &&
+            estimate_times(worker, leaf).first <= max_time) {
           assign_leaf(leaf, worker);
         }
       }

@@ -8,9 +8,12 @@
 namespace spray::cluster {
 
 struct LeafDemand {
+  static constexpr std::uint32_t kNoWorker = UINT32_MAX;
+
   double load = 1.0;  // Expected computing time, in any unit; positive.
   std::uint64_t memory_size = 0;
-  // Workers that would need no transfer to own the leaf, best first.
+  // Workers that would need no transfer to own the leaf, best first. kNoWorker lets the other
+  // leaves choose first.
   std::vector<std::uint32_t> preferred_workers;
 };
 

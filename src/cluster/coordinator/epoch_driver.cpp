@@ -91,14 +91,42 @@ bool EpochDriver::start_epoch(Clock::time_point now) {
   return true;
 }
 
+void EpochDriver::keep_leaves(Plan& plan) const {
+  if (!is_state_sound_ || !plan_.logs_leaves ||
+      plan.checkpoint.sequence != plan_.checkpoint.sequence ||
+      plan_.injected_faults.size() != directory_.get_record().injected_faults.size() ||
+      // A spare makes the next loss cheaper than this one.
+      (plan.members.size() > plan.routing.get_rank_count() && is_running_)) {
+    return;
+  }
+  std::vector<std::uint8_t> kept_leaves(plan.leaf_owners.size());
+  for (std::uint32_t leaf = 0; leaf < kept_leaves.size(); ++leaf) {
+    const WorkerRecord& owner = get_owner_worker(plan_.leaf_owners[leaf]);
+    const std::uint64_t id = owner.description.id;
+    // Until a checkpoint, an owner may still be replaying a leaf that it has not kept before.
+    const bool has_caught_up = plan_.kept_leaves.empty() || plan_.keeps_leaf(leaf);
+    kept_leaves[leaf] = static_cast<std::uint8_t>(
+        id == plan.members[plan.get_owner(plan.leaf_owners[leaf]).member].id &&
+        !lost_worker_ids_.contains(id) && has_caught_up &&
+        owner.progress.first_logged_round <= plan_.replay_point.round);
+  }
+  if (std::ranges::count(kept_leaves, 1) != 0) {
+    plan.continued_epoch = plan_.epoch;
+    plan.kept_leaves = std::move(kept_leaves);
+    plan.replay_point = plan_.replay_point;
+  }
+}
+
 void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
   const bool is_recovery = !is_running_ && plan.checkpoint.sequence != 0;
   plan.min_step_start = plan_.min_step_start;
+  keep_leaves(plan);
   plan_ = std::move(plan);
   plan_.serves_clients = serves_clients_;
   plan_.injected_faults = directory_.get_record().injected_faults;
   plan_.committed_step_count = directory_.get_writer().get_finished_step_count();
-  is_running_ = true;
+  is_running_ = is_state_sound_ = true;
+  catch_up_start_time_ = plan_.continued_epoch != 0 ? std::optional(now) : std::nullopt;
   has_restore_failed_ = false;
   step_reports_.clear();
   stuck_reports_.clear();
@@ -114,6 +142,10 @@ void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
   log_event(fmt::format("epoch {} starts at {}: {}", ++epoch_count_,
                         format_duration(plan_.checkpoint.time),
                         describe_roles(plan_, membership_)));
+  if (catch_up_start_time_) {
+    log_event(fmt::format("the owners keep {} of {} leaves in memory",
+                          std::ranges::count(plan_.kept_leaves, 1), plan_.kept_leaves.size()));
+  }
 }
 
 // To the user, an epoch is a period with fixed owners. The plan keeps its id and its connections.
@@ -139,13 +171,14 @@ void EpochDriver::handle_takeover(const Replica& previous_owner, bool has_failed
                         get_owner_worker(previous_owner.rank).format_name(), previous_owner.rank));
 }
 
-void EpochDriver::end_epoch() {
+void EpochDriver::end_epoch(bool is_state_sound) {
+  is_state_sound_ = is_state_sound;
   is_running_ = false;
   directory_.count_restart();
 }
 
 void EpochDriver::reload_record(std::uint64_t last_sequence) {
-  is_running_ = false;
+  stop_epoch();
   max_time_ = plan_.min_step_start = {};
   planner_.set_run_id(directory_.get_record().run_id);
   checkpoints_.skip_sequences(last_sequence);
@@ -175,7 +208,8 @@ void EpochDriver::handle_tick(Clock::time_point now) {
     return;
   }
   // A request would wait for a set-up or a replay, and count that as its own cost.
-  if (get_owner_worker(0).progress.round_count == 0 || replicas_.is_recovering()) {
+  if (get_owner_worker(0).progress.round_count == 0 || replicas_.is_recovering() ||
+      catch_up_start_time_) {
     return;
   }
   if (auto directive = checkpoints_.poll_request(now)) {
@@ -200,7 +234,7 @@ void EpochDriver::judge_failed_links(Clock::time_point now) {
   }
   if (has_restore_failed_ ||
       !std::ranges::all_of(ids, [this](std::uint64_t id) { return replicas_.remove_worker(id); })) {
-    end_epoch();
+    end_epoch(/*is_state_sound=*/!has_restore_failed_);
   }
 }
 
@@ -228,7 +262,7 @@ void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
     }
   }
   if (is_running_ && !replicas_.remove_worker(worker_id)) {
-    end_epoch();
+    end_epoch(/*is_state_sound=*/!has_restore_failed_);
   }
 }
 
@@ -307,6 +341,11 @@ void EpochDriver::handle_body(const Replica& replica, const WorkerProgress& prog
   replicas_.get_worker(replica.member).progress = progress;
   if (replica.rank == 0) {
     directives_.handle_progress(progress.round);
+    if (catch_up_start_time_ && progress.round_count != 0 && progress.is_catching_up == 0) {
+      log_event(fmt::format("the other leaves have caught up after {:.2f} s",
+                            Seconds(Clock::now() - *catch_up_start_time_).count()));
+      catch_up_start_time_.reset();
+    }
   }
   if (progress.time > max_time_) {
     max_time_ = progress.time;
@@ -376,6 +415,7 @@ void EpochDriver::handle_body(const Replica& replica, CheckpointSaved report) {
   plan_.checkpoint = checkpoint;
   plan_.image_holders.assign(plan_.leaf_owners.size(), {});
   plan_.replay_point = outcome->replay_point;
+  std::ranges::fill(plan_.kept_leaves, 1);
   std::erase_if(plan_.directives, [this](const IssuedDirective& issued) {
     return issued.round < plan_.replay_point.round;
   });

@@ -41,7 +41,7 @@ class EpochDriver {
   void enable_clients() { serves_clients_ = true; }
 
   // Ignores every later report.
-  void stop_epoch() { is_running_ = false; }
+  void stop_epoch() { is_running_ = is_state_sound_ = false; }
 
   // Stops the epoch, because the directory has another run id, other faults or another checkpoint.
   // The next checkpoint gets a sequence above `last_sequence`.
@@ -63,7 +63,10 @@ class EpochDriver {
   void judge_losses(Clock::time_point now);
   // Returns whether it has started an epoch.
   bool rebalance_leaves(double checkpoint_seconds, Clock::time_point now);
-  void end_epoch();
+  // `is_state_sound`: nothing casts doubt on the leaves in the owners' memory.
+  void end_epoch(bool is_state_sound = false);
+  // Lets the owners keep the leaves that `plan` does not move, where they can.
+  void keep_leaves(Plan& plan) const;
   void measure_speeds();
   void judge_failed_links(Clock::time_point now);
   void add_failed_link(std::uint32_t member, std::uint32_t peer_member,
@@ -115,6 +118,8 @@ class EpochDriver {
   std::set<std::uint64_t> lost_worker_ids_;  // Since the start of the last epoch.
   bool serves_clients_ = false;
   bool is_running_ = false;
+  bool is_state_sound_ = false;
+  std::optional<Clock::time_point> catch_up_start_time_;
   std::map<std::uint32_t, std::map<std::uint32_t, StepFinished>>
       step_reports_;                                 // By step and rank.
   std::map<std::uint32_t, RunStuck> stuck_reports_;  // By rank.

@@ -12,7 +12,7 @@
 namespace spray::cluster {
 namespace {
 
-constexpr std::uint32_t kNoIndex = UINT32_MAX;
+constexpr std::uint32_t kNoIndex = LeafDemand::kNoWorker;
 constexpr std::size_t kMaxListedHolderCount = 4;
 
 // The speed benchmark is short and the network's cost does not follow it, so it may move a worker's
@@ -219,10 +219,7 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   IndexLists holders = find_image_holders(workers, checkpoint);
   std::vector<LeafDemand> leaves = demand_.leaves;
   for (std::size_t leaf = 0; leaf < previous_plan.leaf_owners.size(); ++leaf) {
-    const std::uint32_t previous_owner = previous_order[previous_plan.leaf_owners[leaf]];
-    if (previous_owner != kNoIndex) {
-      leaves[leaf].preferred_workers.push_back(previous_owner);
-    }
+    leaves[leaf].preferred_workers.push_back(previous_order[previous_plan.leaf_owners[leaf]]);
   }
   for (std::size_t leaf = 0; leaf < holders.size(); ++leaf) {
     std::ranges::copy(holders[leaf], std::back_inserter(leaves[leaf].preferred_workers));

@@ -21,9 +21,9 @@ struct RunDemand {
 
 RunDemand estimate_run_demand(const engine::Model& model);
 
-// The response to the loss of an owner. Without a spare, every mode rolls back.
+// The response to the loss of an owner.
 enum class RecoveryMode : std::uint8_t {
-  kReplay,  // A spare replays the owner's leaves from the last checkpoint.
+  kReplay,  // A spare, or else the survivors, replay its leaves from the last checkpoint.
   // Spares also run replicas of healthy owners, so that a loss stops no round. It is not the
   // default, because twice the messages lengthen every round by 4 to 17%. Turn it on where half the
   // machines would be idle and one fails every few seconds. See journal/local-recovery.md.
@@ -41,6 +41,10 @@ struct PlanPolicy {
   // Workers that get no leaves if the others have the memory. Unset: one in 64, if that costs
   // little time.
   std::optional<std::uint32_t> spare_count = std::nullopt;
+  // Without a spare, the survivors replay a lost owner's leaves, for which every owner logs its
+  // packets. Off in a sweep and among local workers, whose memory is worth more than a rare loss's
+  // time. See journal/survivor-replay.md.
+  bool allows_leaf_logs = true;
 };
 
 // Chooses the roles of an epoch, as close to the previous epoch's as the load allows.

@@ -40,8 +40,12 @@ void ReplicaSet::start_epoch() {
   const auto spare_count = static_cast<std::uint32_t>(plan_.members.size() - rank_count);
   const RecoveryMode mode = planner_.get_policy().recovery_mode;
   // Clients' commands arrive at no fixed round, so a replay could not repeat them.
-  plan_.recovers_locally = mode != RecoveryMode::kRollback && !plan_.serves_clients &&
-                           plan_.routing.owner_count > 1 && spare_count != 0;
+  const bool can_replay =
+      mode != RecoveryMode::kRollback && !plan_.serves_clients && plan_.routing.owner_count > 1;
+  // A spare could not repeat the rounds of a catch-up.
+  plan_.recovers_locally = can_replay && spare_count != 0 && plan_.continued_epoch == 0;
+  plan_.logs_leaves =
+      can_replay && !plan_.recovers_locally && planner_.get_policy().allows_leaf_logs;
   runs_live_replicas_ = plan_.recovers_locally && mode == RecoveryMode::kReplicas;
 
   member_indices_.clear();

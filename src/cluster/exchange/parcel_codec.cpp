@@ -21,16 +21,29 @@ struct EncodedBatch {
 
 }  // namespace
 
-std::vector<Parcel> ParcelWriter::add_batches(std::span<const engine::Batch> batches,
-                                              std::size_t min_size) {
+EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches) {
   thread_local BatchEncoder encoder;
-  thread_local std::vector<EncodedBatch> entries;
+  thread_local std::vector<EncodedBatches::Entry> index;
   encoder.clear_output();
-  entries.clear();
+  index.clear();
   for (const engine::Batch& batch : batches) {
-    const std::size_t offset = encoder.get_output().size();
-    entries.push_back({leaf_owners_[batch.destination_leaf], batch.destination_leaf, offset,
-                       encoder.encode_batch(model_, batch).size()});
+    const std::size_t size = encoder.encode_batch(model, batch).size();
+    SPRAY_CHECK(size <= UINT32_MAX);
+    index.push_back({batch.destination_leaf, static_cast<std::uint32_t>(size)});
+  }
+  return {encoder.get_output(), index};
+}
+
+std::vector<Parcel> ParcelWriter::add_batches(EncodedBatches batches, const LeafFilter& is_sent,
+                                              std::size_t min_size) {
+  thread_local std::vector<EncodedBatch> entries;
+  entries.clear();
+  std::size_t offset = 0;
+  for (const auto& [leaf, size] : batches.index) {
+    if (is_sent(leaf)) {
+      entries.push_back({leaf_owners_[leaf], leaf, offset, size});
+    }
+    offset += size;
   }
   std::ranges::sort(entries, {}, [](const EncodedBatch& entry) {
     return std::uint64_t{entry.rank} << 32 | entry.leaf;
@@ -41,7 +54,7 @@ std::vector<Parcel> ParcelWriter::add_batches(std::span<const engine::Batch> bat
     OpenParcel& parcel = open_parcels_[rank];
     const std::lock_guard lock(parcel.mutex);
     for (; entry != entries.end() && entry->rank == rank; ++entry) {
-      const ByteSpan bytes = encoder.get_output().subspan(entry->offset, entry->size);
+      const ByteSpan bytes = batches.bytes.subspan(entry->offset, entry->size);
       parcel.batches.insert(parcel.batches.end(), bytes.begin(), bytes.end());
       append_varint(entry->leaf, parcel.index);
       append_varint(entry->size, parcel.index);

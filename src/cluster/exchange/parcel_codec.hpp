@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -13,16 +14,33 @@
 // its destination leaf and its size. The receiver sorts the batches by leaf without touching them.
 namespace spray::cluster {
 
+// The batches of one leaf in one round.
+struct EncodedBatches {
+  struct Entry {
+    std::uint32_t destination_leaf;
+    std::uint32_t size;
+  };
+
+  ByteSpan bytes;
+  std::span<const Entry> index;
+};
+
+// The result is valid until the next call on this thread.
+EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches);
+
 // Collects one owner's outbound batches by rank.
 class ParcelWriter {
  public:
-  // Both references must outlive the writer.
-  ParcelWriter(const engine::Model& model, std::span<const std::uint32_t> leaf_owners,
-               std::uint32_t owner_count)
-      : model_(model), leaf_owners_(leaf_owners), open_parcels_(owner_count) {}
+  using LeafFilter = std::function<bool(std::uint32_t destination_leaf)>;
 
-  // Returns the parcels that have reached `min_size` bytes. Thread-safe.
-  std::vector<Parcel> add_batches(std::span<const engine::Batch> batches, std::size_t min_size);
+  // `leaf_owners` must outlive the writer.
+  ParcelWriter(std::span<const std::uint32_t> leaf_owners, std::uint32_t owner_count)
+      : leaf_owners_(leaf_owners), open_parcels_(owner_count) {}
+
+  // Adds the batches that `is_sent` accepts, and returns the parcels that have reached `min_size`
+  // bytes. Thread-safe.
+  std::vector<Parcel> add_batches(EncodedBatches batches, const LeafFilter& is_sent,
+                                  std::size_t min_size);
   // Returns all others.
   std::vector<Parcel> take_parcels();
 
@@ -35,7 +53,6 @@ class ParcelWriter {
 
   Parcel close_parcel(std::uint32_t rank);
 
-  const engine::Model& model_;
   std::span<const std::uint32_t> leaf_owners_;
   std::vector<OpenParcel> open_parcels_;  // By rank.
 };

@@ -311,7 +311,9 @@ struct WorkerProgress {
   std::uint64_t packed_size = 0;        // Bytes of the parcels that this worker made.
   std::uint64_t peak_rss_size = 0;
   std::uint64_t is_waiting = 0;  // For the result of a round, or for the commit of a step.
-  double setup_seconds = 0.0;    // Before the first round: creating or restoring the leaves.
+  std::uint64_t first_logged_round = UINT64_MAX;  // Of its LeafLog.
+  std::uint64_t is_catching_up = 0;               // Some owner's kept leaves are ahead of `round`.
+  double setup_seconds = 0.0;  // Before the first round: creating or restoring the leaves.
   double elapsed_seconds = 0.0;
   double compute_seconds = 0.0;
   double packing_seconds = 0.0;

@@ -54,6 +54,16 @@ std::vector<std::uint32_t> list_other_zone_members(const Plan& plan, std::uint32
 
 }  // namespace
 
+bool Plan::keeps_any_leaf(std::uint32_t rank) const {
+  SPRAY_CHECK(kept_leaves.empty() || kept_leaves.size() == leaf_owners.size());
+  for (std::uint32_t leaf = 0; leaf < kept_leaves.size(); ++leaf) {
+    if (keeps_leaf(leaf) && leaf_owners[leaf] == rank) {
+      return true;
+    }
+  }
+  return false;
+}
+
 const Replica* Plan::find_replica(std::uint32_t id) const {
   const auto replica = std::ranges::find(replicas, id, &Replica::id);
   return replica == replicas.end() ? nullptr : &*replica;
@@ -133,6 +143,7 @@ void Plan::validate_shape(std::uint32_t leaf_count) const {
   validate_roles();
   SPRAY_CHECK(leaf_owners.size() == leaf_count);
   SPRAY_CHECK(std::ranges::max(leaf_owners) < routing.owner_count);
+  SPRAY_CHECK(kept_leaves.size() == (continued_epoch == 0 ? 0 : leaf_count));
   const std::size_t image_count = checkpoint.sequence == 0 ? 0 : leaf_count;
   SPRAY_CHECK(checkpoint.image_checksums.size() == image_count);
   SPRAY_CHECK(image_holders.size() == image_count);

@@ -123,6 +123,15 @@ struct Plan {
   Picoseconds min_step_start{0};
   bool serves_clients = false;
   bool recovers_locally = false;  // Replicas log their messages and report silent neighbors.
+  bool logs_leaves = false;       // Otherwise, owners log their leaves' output: see OwnerState.
+  // If not 0, the owners continue `kept_leaves` from their state in that epoch.
+  std::uint64_t continued_epoch = 0;
+  std::vector<std::uint8_t> kept_leaves;  // By leaf; empty without `continued_epoch`.
+
+  [[nodiscard]] bool keeps_leaf(std::uint32_t leaf) const {
+    return !kept_leaves.empty() && kept_leaves[leaf] != 0;
+  }
+  [[nodiscard]] bool keeps_any_leaf(std::uint32_t rank) const;
 
   [[nodiscard]] ImageId get_image_id(std::uint32_t leaf) const {
     return checkpoint.make_image_id(checkpoint.image_checksums[leaf]);
@@ -151,7 +160,8 @@ struct Plan {
   void visit_state(Archive& archive) {
     archive(epoch, revision, run_id, members, replicas, routing, leaf_owners, checkpoint,
             image_holders, replay_point, directives, injected_faults, committed_step_count,
-            min_step_start, serves_clients, recovers_locally);
+            min_step_start, serves_clients, recovers_locally, logs_leaves, continued_epoch,
+            kept_leaves);
   }
 };
 

@@ -1,6 +1,7 @@
 #include "cluster/worker/owner_loop.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "cluster/system/parallel.hpp"
@@ -26,26 +27,23 @@ struct RoundSummary {
   std::uint64_t emitted_count = 0;  // Elements of the batches for other ranks.
   std::uint64_t min_history_checksum = UINT64_MAX;
   std::uint64_t max_history_checksum = 0;
+  std::uint64_t live_round = 0;  // The highest OwnerState::next_round.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(status, clients, directives, emitted_count, min_history_checksum, max_history_checksum);
+    archive(status, clients, directives, emitted_count, min_history_checksum, max_history_checksum,
+            live_round);
   }
 };
 
-std::vector<std::uint32_t> list_owned_leaves(const Plan& plan, std::uint32_t rank) {
+std::vector<std::uint32_t> list_restored_leaves(const Plan& plan, std::uint32_t rank) {
   std::vector<std::uint32_t> leaves;
   for (std::uint32_t leaf = 0; leaf < plan.leaf_owners.size(); ++leaf) {
-    if (plan.leaf_owners[leaf] == rank) {
+    if (plan.leaf_owners[leaf] == rank && !plan.keeps_leaf(leaf)) {
       leaves.push_back(leaf);
     }
   }
   return leaves;
-}
-
-Scenario append_faults(Scenario scenario, const std::vector<Fault>& faults) {
-  scenario.faults.insert(scenario.faults.end(), faults.begin(), faults.end());
-  return scenario;
 }
 
 std::uint64_t sum_parcel_sizes(const std::vector<Parcel>& parcels) {
@@ -73,52 +71,103 @@ Bytes merge_round_summaries(const std::vector<Bytes>& summaries) {
         std::min(merged.min_history_checksum, summary.min_history_checksum);
     merged.max_history_checksum =
         std::max(merged.max_history_checksum, summary.max_history_checksum);
+    merged.live_round = std::max(merged.live_round, summary.live_round);
   }
   return serialize_values(merged);
 }
 
-OwnerLoop::OwnerLoop(const Scenario& scenario, OwnerContext& context, ImageService& images,
+OwnerLoop::OwnerLoop(OwnerState& state, OwnerContext& context, ImageService& images,
                      std::stop_token stop_token)
     : context_(context),
       plan_(*context.plan),
       images_(images),
       stop_token_(std::move(stop_token)),
-      leaves_(list_owned_leaves(plan_, context.replica.rank)),
-      model_(append_faults(scenario, plan_.injected_faults)),
+      state_(state),
+      model_(state.model),
+      leaves_(list_restored_leaves(plan_, context.replica.rank)),
       controller_(model_.scenario),
-      parcel_writer_(model_, plan_.leaf_owners, plan_.routing.owner_count),
+      parcel_writer_(plan_.leaf_owners, plan_.routing.owner_count),
       parcel_reader_(model_, context.thread_count),
-      partition_(model_, leaves_, context.thread_count,
-                 std::bind_front(&OwnerLoop::unpack_batches, this)),
       committed_step_count_(plan_.committed_step_count),
       progress_{.round = plan_.replay_point.round,
                 .history_checksum = plan_.replay_point.history_checksum},
-      injected_fault_count_(plan_.injected_faults.size()),
-      is_replaying_(plan_.revision != 0) {}
-
-void OwnerLoop::run_rounds() {
+      live_round_(plan_.continued_epoch == 0 ? 0 : UINT64_MAX),
+      is_replaying_(plan_.revision != 0) {
   plan_.validate_shape(model_.topology.get_leaf_count());
+  create_partition({});
+}
+
+void OwnerLoop::create_partition(engine::LeafMap adopted_leaves) {
+  partition_ = std::make_unique<engine::Partition>(
+      model_, leaves_, context_.thread_count, std::bind_front(&OwnerLoop::unpack_batches, this),
+      std::move(adopted_leaves));
+}
+
+bool OwnerLoop::run_rounds() {
   if (plan_.checkpoint.sequence != 0 && !restore_checkpoint()) {
-    return;
+    return false;
   }
-  initial_data_packet_count_ = controller_.get_status().packets.delivered_data;
-  progress_.setup_seconds = get_seconds_since(std::exchange(start_time_, Clock::now()));
+  start_log_interval();
+  progress_.setup_seconds = get_seconds_since(start_time_);
+  restart_progress();
   if (plan_.serves_clients) {
     controller_.set_min_step_start(plan_.committed_step_count, plan_.min_step_start);
-    attached_nics_.emplace(partition_, controller_, context_.client_orders, plan_.epoch,
+    attached_nics_.emplace(*partition_, controller_, context_.client_orders, plan_.epoch,
                            context_.replica.rank);
   }
-  while (!stop_token_.stop_requested()) {
+  // Leaves are kept only after they have run a round, when none holds a batch of that round.
+  while (plan_.logs_leaves || !stop_token_.stop_requested()) {
     const engine::RoundCommand command =
         controller_.plan_round(attached_nics_ ? attached_nics_->get_time_limit() : kNever);
     if (command.kind == engine::RoundKind::kStuck) {
       context_.send_report(
-          RunStuck{command, partition_.describe_open_writes(engine::kMaxStuckWriteCount)});
-      return;
+          RunStuck{command, partition_->describe_open_writes(engine::kMaxStuckWriteCount)});
+      return false;
     }
-    if (command.kind == engine::RoundKind::kFinished || !run_round(command)) {
-      return;
+    const bool is_finished = command.kind == engine::RoundKind::kFinished;
+    const RoundOutcome outcome = is_finished ? RoundOutcome::kStopped : run_round(command);
+    if (outcome == RoundOutcome::kFinished) {
+      continue;
     }
+    if (outcome == RoundOutcome::kDiverged || !state_.log.is_recording()) {
+      return false;
+    }
+    keep_leaves(progress_.round + (is_finished ? 0 : 1), is_finished);
+    return true;
+  }
+  return false;
+}
+
+void OwnerLoop::keep_leaves(std::uint64_t next_round, bool are_finished) {
+  if (next_round < state_.next_round) {
+    return;  // Those of the partition have not caught up.
+  }
+  state_.next_round = next_round;
+  if (!are_finished) {
+    state_.kept_leaves = partition_->release_leaves();
+    return;
+  }
+  for (const std::uint32_t leaf : leaves_) {
+    state_.kept_leaves[leaf] = nullptr;
+  }
+}
+
+void OwnerLoop::start_log_interval() {
+  if (plan_.logs_leaves) {
+    state_.log.start_interval(progress_.round);
+    for (const std::uint32_t leaf : leaves_) {
+      state_.log.add_status(leaf, progress_.round, partition_->get_leaf_status(leaf));
+    }
+  }
+}
+
+void OwnerLoop::limit_log() {
+  if (!state_.log.is_recording() || state_.is_catching_up(progress_.round)) {
+    return;
+  }
+  state_.log.drop_rounds_before(context_.first_needed_round);
+  if (!plan_.logs_leaves || state_.log.get_size() > context_.replica.buffer_size) {
+    state_.log.drop_all_rounds();
   }
 }
 
@@ -138,34 +187,56 @@ bool OwnerLoop::restore_checkpoint() {
     }
     if (!image.empty()) {
       decode_image(plan_.get_image_id(leaf), image,
-                   [&](ArchiveReader& archive) { partition_.restore_leaf(leaf, archive); });
+                   [&](ArchiveReader& archive) { partition_->restore_leaf(leaf, archive); });
     } else if (!has_failed.exchange(true) && !stop_token_.stop_requested()) {
       context_.send_report(RestoreFailed{leaf, unreachable_holders});
     }
   });
-  return !has_failed;
+  return !has_failed && !stop_token_.stop_requested();
 }
 
-bool OwnerLoop::run_round(const engine::RoundCommand& command) {
+engine::RoundStatus OwnerLoop::run_leaves(const engine::RoundCommand& command) {
+  const auto start_time = Clock::now();
+  engine::RoundStatus status =
+      partition_->run_round(command, std::bind_front(&OwnerLoop::pack_batches, this));
+  const double packing_seconds =
+      Seconds(Clock::duration{packing_ticks_.exchange(0)}).count() /
+      static_cast<double>(std::clamp<std::size_t>(leaves_.size(), 1, context_.thread_count));
+  progress_.packing_seconds += packing_seconds;
+  progress_.compute_seconds += get_seconds_since(start_time) - packing_seconds;
+  if (command.kind == engine::RoundKind::kEndStep) {
+    compress_results(command.step);
+  }
+  if (!state_.is_catching_up(progress_.round)) {
+    return status;
+  }
+  for (const auto& [leaf, pointer] : state_.kept_leaves) {
+    status.merge(state_.log.replay_leaf(leaf, progress_.round, [this](EncodedBatches batches) {
+      send_batches(batches, /*has_run=*/false);
+    }));
+  }
+  if (state_.needs_input(progress_.round)) {
+    state_.kept_leaves.merge(partition_->release_leaves());
+    const auto indices = std::views::keys(state_.kept_leaves);
+    leaves_.assign(indices.begin(), indices.end());
+    create_partition(std::exchange(state_.kept_leaves, {}));
+  }
+  return status;
+}
+
+OwnerLoop::RoundOutcome OwnerLoop::run_round(const engine::RoundCommand& command) {
   if (attached_nics_) {
     attached_nics_->apply_orders(command, stop_token_);
   }
-  const auto compute_start_time = Clock::now();
   RoundSummary summary;
-  summary.status = partition_.run_round(
-      command, [this](std::span<const engine::Batch> batches) { pack_batches(batches); });
-  const double packing_seconds =
-      Seconds(Clock::duration{packing_ticks_.exchange(0)}).count() /
-      std::min<double>(context_.thread_count, static_cast<double>(leaves_.size()));
-  progress_.packing_seconds += packing_seconds;
-  progress_.compute_seconds += get_seconds_since(compute_start_time) - packing_seconds;
-
+  summary.status = run_leaves(command);
+  summary.live_round = state_.next_round;
   if (attached_nics_) {
     summary.clients = attached_nics_->summarize_round();
   }
   std::optional<std::vector<Bytes>> directives = issue_directives();
-  if (!directives) {
-    return false;
+  if (!directives || stop_token_.stop_requested()) {
+    return RoundOutcome::kStopped;
   }
   summary.directives = std::move(*directives);
   summary.emitted_count = emitted_count_.exchange(0);
@@ -175,23 +246,31 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
   context_.submit_round(std::move(data));
   std::optional<RoundData> result = wait_for_result();
   if (!result) {
-    return false;
+    return RoundOutcome::kStopped;
   }
   deserialize_values(result->summary, summary);
-  if (summary.min_history_checksum != summary.max_history_checksum) {
+  if (summary.min_history_checksum != summary.max_history_checksum ||
+      (state_.log.is_recording() &&
+       !state_.log.add_merged_status(progress_.round, summary.status))) {
     context_.send_report(HistoryDiverged{progress_.round});
-    return false;
+    return RoundOutcome::kDiverged;
   }
   progress_.history_checksum = compute_checksum(result->summary);
+  live_round_ = summary.live_round;
   for (const std::uint32_t leaf : parcel_reader_.set_parcels(std::move(result->parcels))) {
-    partition_.expect_inbound(leaf);
+    if (!state_.kept_leaves.contains(leaf)) {
+      partition_->expect_inbound(leaf);
+    }
   }
   controller_.handle_status(summary.status);
   if (auto report = attached_nics_ ? attached_nics_->finish_round(summary.clients) : std::nullopt) {
     context_.send_report(std::move(*report));
   }
   ++progress_.round_count;
-  ++progress_.round;
+  if (++progress_.round == live_round_) {
+    restart_progress();  // The rounds of a catch-up say nothing about this owner's speed.
+  }
+  limit_log();
   update_progress();
   if (is_replaying_ && progress_.round >= context_.leading_round) {
     is_replaying_ = false;
@@ -199,18 +278,19 @@ bool OwnerLoop::run_round(const engine::RoundCommand& command) {
   }
 
   // The step's results go first, so that a checkpoint never lies beyond uncommitted output.
-  if (command.kind == engine::RoundKind::kEndStep && !report_step(command.step, command.time)) {
-    return false;
+  if (command.kind == engine::RoundKind::kEndStep) {
+    report_step(command.step, command.time);
   }
   for (const Bytes& directive : summary.directives) {
     std::visit([this](const auto& body) { apply_directive(body); },
                decode_message<Directive>(directive));
   }
-  return true;
+  return RoundOutcome::kFinished;
 }
 
 std::optional<std::vector<Bytes>> OwnerLoop::issue_directives() {
-  if (context_.replica.rank != 0 || (attached_nics_ && !attached_nics_->knows_client_time())) {
+  if (context_.replica.rank != 0 || progress_.round < live_round_ ||
+      (attached_nics_ && !attached_nics_->knows_client_time())) {
     return std::vector<Bytes>{};
   }
   const auto issued = std::ranges::find(plan_.directives, progress_.round, &IssuedDirective::round);
@@ -239,21 +319,41 @@ std::optional<std::vector<Bytes>> OwnerLoop::issue_directives() {
   return *is_accepted ? std::vector<Bytes>{std::move(directives.front())} : std::vector<Bytes>{};
 }
 
-void OwnerLoop::pack_batches(std::span<const engine::Batch> batches) {
+void OwnerLoop::pack_batches(const engine::LeafOutput& output) {
   const auto start_time = Clock::now();
   std::uint64_t element_count = 0;
-  for (const engine::Batch& batch : batches) {
+  for (const engine::Batch& batch : output.remote_batches) {
     element_count += batch.packets.size() + batch.loss_notices.size() + batch.messages.size();
   }
   emitted_count_ += element_count;
+  const bool is_logged = state_.log.is_recording();
+  const EncodedBatches batches =
+      encode_batches(model_, is_logged ? output.batches : output.remote_batches);
+  send_batches(batches, /*has_run=*/true);
+  if (is_logged && plan_.logs_leaves) {
+    state_.log.add_output(output.leaf, progress_.round, output.status, batches);
+  }
+  packing_ticks_ += (Clock::now() - start_time).count();
+}
+
+void OwnerLoop::send_batches(EncodedBatches batches, bool has_run) {
+  const std::uint64_t round = progress_.round;
+  const bool is_catching_up = state_.is_catching_up(round);
+  const auto is_sent = [&](std::uint32_t leaf) {
+    if (plan_.leaf_owners[leaf] != context_.replica.rank) {
+      return state_.may_peers_need_input(round) || !plan_.keeps_leaf(leaf);
+    }
+    // The partition delivers its own batches, unless it is replaced after this round.
+    return is_catching_up && (state_.needs_input(round) || !(has_run || plan_.keeps_leaf(leaf)));
+  };
   // With a thread for each leaf, no computing follows that could hide a parcel.
-  const std::size_t min_size =
-      leaves_.size() > context_.thread_count ? kMinEarlyParcelSize : SIZE_MAX;
-  if (auto parcels = parcel_writer_.add_batches(batches, min_size); !parcels.empty()) {
+  const bool sends_early = !is_catching_up && leaves_.size() > context_.thread_count;
+  std::vector<Parcel> parcels = parcel_writer_.add_batches(
+      batches, std::cref(is_sent), sends_early ? kMinEarlyParcelSize : SIZE_MAX);
+  if (!parcels.empty()) {
     packed_size_ += sum_parcel_sizes(parcels);
     context_.submit_parcels(std::move(parcels));
   }
-  packing_ticks_ += (Clock::now() - start_time).count();
 }
 
 std::span<const engine::Batch* const> OwnerLoop::unpack_batches(std::uint32_t leaf,
@@ -268,27 +368,37 @@ std::span<const engine::Batch* const> OwnerLoop::unpack_batches(std::uint32_t le
   return batches;
 }
 
-bool OwnerLoop::report_step(std::uint32_t step, Picoseconds next_step_start) {
-  std::vector<metrics::ResultChunk> chunks = partition_.take_results();
+void OwnerLoop::compress_results(std::uint32_t step) {
+  std::vector<metrics::ResultChunk> chunks = partition_->take_results();
   if (step < plan_.committed_step_count) {
-    return true;
+    return;
   }
   SPRAY_CHECK(chunks.size() == leaves_.size());
-  StepFinished report{step, get_fault_horizon(), {}, {}, next_step_start};
-  report.results.resize(chunks.size());
+  std::vector<LeafResult>& results = state_.step_results[step];
+  const std::size_t kept_count = results.size();
+  results.resize(kept_count + chunks.size());
   run_in_parallel(chunks.size(), context_.thread_count, [&](std::size_t index) {
-    report.results[index] = {leaves_[index], compress_value(std::move(chunks[index]))};
+    results[kept_count + index] = {leaves_[index], compress_value(std::move(chunks[index]))};
   });
-  report.progress = progress_;
-  context_.send_report(std::move(report));
-  while (step >= committed_step_count_ + kMaxUncommittedStepCount) {
+}
+
+void OwnerLoop::report_step(std::uint32_t step, Picoseconds next_step_start) {
+  if (step >= plan_.committed_step_count) {
+    std::vector<LeafResult>& results = state_.step_results.at(step);
+    context_.send_report(StepFinished{step, get_fault_horizon(),
+                                      plan_.logs_leaves ? results : std::move(results), progress_,
+                                      next_step_start});
+  }
+  while (step >= committed_step_count_ + kMaxUncommittedStepCount ||
+         !context_.committed_step_counts.is_empty()) {
     const auto step_count = context_.committed_step_counts.wait_for_value(stop_token_);
     if (!step_count) {
-      return false;
+      break;
     }
     committed_step_count_ = *step_count;
   }
-  return true;
+  std::erase_if(state_.step_results,
+                [this](const auto& entry) { return entry.first < committed_step_count_; });
 }
 
 void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
@@ -297,13 +407,14 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
     return;
   }
   const auto start_time = Clock::now();
+  start_log_interval();
   CheckpointSaved report;
   report.checkpoint = {directive.sequence,
                        controller_.get_time(),
                        get_fault_horizon(),
                        serialize_values(controller_),
                        {}};
-  report.replay_point = {progress_.round, progress_.history_checksum, injected_fault_count_};
+  report.replay_point = {progress_.round, progress_.history_checksum, state_.injected_fault_count};
   // The coordinator asks for one checkpoint at a time, so the previous one is complete or
   // abandoned.
   checkpoint_writer_.emplace(plan_, context_.replica.member, images_, std::move(report),
@@ -316,9 +427,9 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
   if (plan_.routing.owner_count > 1 &&
       std::min<std::size_t>(context_.thread_count, leaves_.size()) == 1 &&
       2 * memory_size <= context_.replica.buffer_size) {
-    checkpoint_writer_->copy_leaves(partition_, leaves_);
+    checkpoint_writer_->copy_leaves(*partition_, leaves_);
   } else {
-    checkpoint_writer_->save_leaves(partition_, leaves_, context_.thread_count);
+    checkpoint_writer_->save_leaves(*partition_, leaves_, context_.thread_count);
   }
   progress_.checkpoint_seconds += get_seconds_since(start_time);
 }
@@ -358,7 +469,17 @@ void OwnerLoop::apply_directive(InjectFaults directive) {
   if (context_.replica.rank == 0) {
     context_.send_report(FaultsInjected{directive.faults, directive.request_number});
   }
-  injected_fault_count_ += directive.faults.size();
+  state_.injected_fault_count += directive.faults.size();
+  state_.log.drop_all_rounds();  // A replay from the last checkpoint would lack the directive.
+}
+
+void OwnerLoop::restart_progress() {
+  progress_ = {.round_count = progress_.round_count == 0 ? 0U : 1U,
+               .round = progress_.round,
+               .history_checksum = progress_.history_checksum,
+               .setup_seconds = progress_.setup_seconds};
+  start_time_ = Clock::now();
+  initial_data_packet_count_ = controller_.get_status().packets.delivered_data;
 }
 
 void OwnerLoop::update_progress() {
@@ -368,6 +489,8 @@ void OwnerLoop::update_progress() {
   progress_.open_write_count = status.open_count;
   progress_.packets = status.packets;
   progress_.data_packet_count = status.packets.delivered_data - initial_data_packet_count_;
+  progress_.first_logged_round = state_.log.get_first_round();
+  progress_.is_catching_up = progress_.round < live_round_ ? 1 : 0;
   progress_.elapsed_seconds = get_seconds_since(start_time_);
   context_.publish_progress(progress_);
 }

@@ -9,6 +9,7 @@
 #include "cluster/worker/attached_nics.hpp"
 #include "cluster/worker/checkpoint_writer.hpp"
 #include "cluster/worker/image_service.hpp"
+#include "cluster/worker/owner_state.hpp"
 #include "net/channel/mailbox.hpp"
 #include "sim/engine/partition.hpp"
 #include "sim/engine/step_controller.hpp"
@@ -25,6 +26,7 @@ struct OwnerContext {
   std::function<void(RoundData)> submit_round;
   std::function<void(const WorkerProgress&)> publish_progress;  // After each round.
   std::atomic<std::uint64_t> leading_round = 0;                 // See MeshHandlers.
+  std::atomic<std::uint64_t> first_needed_round = 0;            // Of the last checkpoint.
   Mailbox<RoundData> round_results;
   Mailbox<Bytes> directives;  // Rank 0 only.
   Mailbox<bool> directive_verdicts;
@@ -38,29 +40,43 @@ Bytes merge_round_summaries(const std::vector<Bytes>& summaries);
 // Simulates the leaves of one replica.
 class OwnerLoop {
  public:
-  // `scenario` lacks the plan's injected faults.
-  OwnerLoop(const Scenario& scenario, OwnerContext& context, ImageService& images,
+  // `state` is new, or continues in this epoch.
+  OwnerLoop(OwnerState& state, OwnerContext& context, ImageService& images,
             std::stop_token stop_token);
 
   // Returns when the run is over or stuck, the checkpoint is not available, or the epoch is
-  // stopped. Throws RunError if a self-check fails.
-  void run_rounds();
+  // stopped. Returns whether the next epoch can continue the state. Throws RunError if a self-check
+  // fails.
+  bool run_rounds();
 
  private:
-  // These return false if the epoch cannot continue.
+  enum class RoundOutcome : std::uint8_t { kFinished, kStopped, kDiverged };
+
+  void create_partition(engine::LeafMap adopted_leaves);
+  // Returns false if the epoch cannot continue.
   bool restore_checkpoint();
-  bool run_round(const engine::RoundCommand& command);
-  bool report_step(std::uint32_t step, Picoseconds next_step_start);
+  RoundOutcome run_round(const engine::RoundCommand& command);
+  // Runs the partition, and replays the log of the kept leaves.
+  engine::RoundStatus run_leaves(const engine::RoundCommand& command);
+  void compress_results(std::uint32_t step);
+  void report_step(std::uint32_t step, Picoseconds next_step_start);
+  // Moves the partition's leaves to the state, or frees them if they run no further round.
+  void keep_leaves(std::uint64_t next_round, bool are_finished);
+  void start_log_interval();
+  void limit_log();
 
   // The directives that this replica adds to the summary of the current round. Returns nothing if
   // the epoch is stopped.
   std::optional<std::vector<Bytes>> issue_directives();
   // Compresses a part of the last checkpoint meanwhile. Returns nothing if the epoch is stopped.
   std::optional<RoundData> wait_for_result();
-  void pack_batches(std::span<const engine::Batch> batches);
+  void pack_batches(const engine::LeafOutput& output);
+  // `has_run`: the source is in the partition.
+  void send_batches(EncodedBatches batches, bool has_run);
   std::span<const engine::Batch* const> unpack_batches(std::uint32_t leaf, std::uint32_t thread);
   void apply_directive(const TakeCheckpoint& directive);
   void apply_directive(InjectFaults directive);
+  void restart_progress();
   void update_progress();
   // A fault that starts at or after this time changes neither the state nor a finished step.
   [[nodiscard]] Picoseconds get_fault_horizon() const;
@@ -70,12 +86,13 @@ class OwnerLoop {
   ImageService& images_;
   std::stop_token stop_token_;
   Clock::time_point start_time_ = Clock::now();
-  std::vector<std::uint32_t> leaves_;
-  engine::Model model_;
+  OwnerState& state_;
+  engine::Model& model_;
+  std::vector<std::uint32_t> leaves_;  // Of the partition, which lacks the kept ones at first.
   engine::StepController controller_;
   ParcelWriter parcel_writer_;
   ParcelReader parcel_reader_;
-  engine::Partition partition_;
+  std::unique_ptr<engine::Partition> partition_;
   std::optional<AttachedNics> attached_nics_;  // Only under `spray serve`.
   std::uint32_t committed_step_count_;
 
@@ -85,7 +102,7 @@ class OwnerLoop {
   std::atomic<std::uint64_t> emitted_count_ = 0;
 
   WorkerProgress progress_;
-  std::uint64_t injected_fault_count_;
+  std::uint64_t live_round_;  // From which every leaf of the run runs.
   bool is_replaying_;
   std::uint64_t initial_data_packet_count_ = 0;
   std::optional<CheckpointWriter> checkpoint_writer_;

@@ -217,6 +217,7 @@ class Worker {
     notifier_->clear_notices();
     scenario_.reset();
     epoch_.reset();
+    kept_state_.reset();
     if (options_.thread_count > 1) {
       malloc_trim(0);  // The next run's threads may allocate from other arenas.
     }
@@ -272,6 +273,7 @@ class Worker {
     plan->validate_roles();
     const auto member = std::ranges::find(plan->members, description_.id, &PlanMember::id);
     if (member == plan->members.end()) {
+      kept_state_.reset();
       return;
     }
     SPRAY_CHECK(scenario_ && plan->run_id == run_id_);
@@ -295,7 +297,7 @@ class Worker {
     };
     epoch_ = std::make_unique<WorkerEpoch>(
         WorkerServices{network_, images_, steal_meter_, options_.thread_count, abort_worker,
-                       options_.hang_policy},
+                       options_.hang_policy, kept_state_},
         coordinator_, scenario_, plan, static_cast<std::uint32_t>(member - plan->members.begin()));
     network_.post_task([this, mesh = epoch_->get_mesh()] { current_mesh_ = mesh; });
     timer_deadline_ = Clock::now() + kLeaderReportInterval;
@@ -361,7 +363,8 @@ class Worker {
 
   std::shared_ptr<const Scenario> scenario_;  // Set while this worker is a member of a run.
   std::uint64_t run_id_ = 0;
-  Liveness liveness_;  // Of the connection to the coordinator.
+  Liveness liveness_;                       // Of the connection to the coordinator.
+  std::unique_ptr<OwnerState> kept_state_;  // Used by `epoch_` while that exists.
   std::unique_ptr<WorkerEpoch> epoch_;
   bool is_finished_ = false;
   bool serves_sweep_ = false;

@@ -17,10 +17,11 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
         coordinator->send_message(encode_message(body, tag));
       }),
       initial_socket_seconds_(services.network.get_cpu_seconds()) {
+  std::unique_ptr<OwnerState> state = std::move(services_.kept_state);
   context_->plan = std::move(plan);
   const Replica* const replica = context_->plan->find_member_replica(member);
   // Every owner waits for a replay. Workers on loopback leave the memory to their machine's user.
-  if (context_->plan->revision == 0 &&
+  if (context_->plan->revision == 0 && context_->plan->continued_epoch == 0 &&
       !is_loopback_host(context_->plan->members[member].address.host)) {
     prefault_size_ = context_->plan->members[member].prefault_size;
   }
@@ -44,8 +45,9 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
   }
   start_watchdog();
   simulation_thread_ =
-      std::jthread([this, scenario = std::move(scenario)](const std::stop_token& stop_token) {
-        simulate_leaves(*scenario, stop_token);
+      std::jthread([this, scenario = std::move(scenario),
+                    state = std::move(state)](const std::stop_token& stop_token) mutable {
+        simulate_leaves(*scenario, std::move(state), stop_token);
       });
 }
 
@@ -89,10 +91,21 @@ WorkerEpoch::~WorkerEpoch() {
   }
 }
 
-void WorkerEpoch::simulate_leaves(const Scenario& scenario, const std::stop_token& stop_token) {
+void WorkerEpoch::simulate_leaves(const Scenario& scenario, std::unique_ptr<OwnerState> state,
+                                  const std::stop_token& stop_token) {
   try {
-    prefault_heap(prefault_size_, stop_token);
-    OwnerLoop(scenario, *context_, services_.images, stop_token).run_rounds();
+    const Plan& plan = *context_->plan;
+    if (!plan.keeps_any_leaf(context_->replica.rank)) {
+      state.reset();
+      prefault_heap(prefault_size_, stop_token);
+      state = std::make_unique<OwnerState>(scenario, plan);
+    } else if (!state || !state->continue_in_epoch(plan, context_->replica.rank)) {
+      send_report(ReplayFailed{"its leaves or their log are not in its memory"});
+      state.reset();
+    }
+    if (state && OwnerLoop(*state, *context_, services_.images, stop_token).run_rounds()) {
+      services_.kept_state = std::move(state);
+    }
   } catch (const RunError& error) {
     send_report(SimulationFailed{error.what()});
   } catch (const std::exception& error) {  // Out of memory or threads: another worker may not be.
@@ -164,6 +177,7 @@ void WorkerEpoch::handle_order(AvoidHolder order) const {
 
 void WorkerEpoch::handle_order(TruncateLog order) {
   SPRAY_CHECK(mesh_ != nullptr);
+  context_->first_needed_round = order.first_round;
   services_.network.post_task([mesh = mesh_, order] { mesh->truncate_log(order.first_round); });
 }
 

@@ -23,6 +23,8 @@ struct WorkerServices {
   // `lacks_memory`, a sweep's worker may only leave the run.
   std::function<void(const std::string& description, bool lacks_memory)> abort_worker;
   const HangPolicy& hang_policy;
+  // An epoch takes it at its start, and may leave another when it stops.
+  std::unique_ptr<OwnerState>& kept_state;
 };
 
 // One worker's role in one epoch: replica or spare. Destruction stops it.
@@ -50,7 +52,8 @@ class WorkerEpoch {
 
  private:
   void start_mesh();
-  void simulate_leaves(const Scenario& scenario, const std::stop_token& stop_token);
+  void simulate_leaves(const Scenario& scenario, std::unique_ptr<OwnerState> state,
+                       const std::stop_token& stop_token);
   void probe_machine(const std::stop_token& stop_token) const;
   void start_watchdog();
   [[nodiscard]] bool awaits_other_owners() const;

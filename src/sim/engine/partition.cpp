@@ -52,7 +52,7 @@ struct alignas(64) ThreadState {
 
 // One leaf of the partition.
 struct alignas(64) Slot {
-  std::unique_ptr<Leaf> leaf;
+  std::shared_ptr<Leaf> leaf;
   std::uint32_t leaf_index = 0;
   RoundStatus status;
   std::chrono::nanoseconds duration{0};  // Of the leaf's last round.
@@ -64,7 +64,7 @@ struct alignas(64) Slot {
 
 struct Partition::Implementation {
   Implementation(const Model& shared_model, std::span<const std::uint32_t> leaves,
-                 std::uint32_t thread_count);
+                 std::uint32_t thread_count, LeafMap adopted_leaves);
 
   [[nodiscard]] std::uint32_t get_slot_index(std::uint32_t leaf) const {
     SPRAY_CHECK(leaf < slot_indices.size() && slot_indices[leaf] != kNotOwned);
@@ -101,7 +101,7 @@ struct Partition::Implementation {
 
 Partition::Implementation::Implementation(const Model& shared_model,
                                           std::span<const std::uint32_t> leaves,
-                                          std::uint32_t thread_count)
+                                          std::uint32_t thread_count, LeafMap adopted_leaves)
     : model(&shared_model),
       slot_indices(model->topology.get_leaf_count(), kNotOwned),
       slots(leaves.size()),
@@ -119,11 +119,14 @@ Partition::Implementation::Implementation(const Model& shared_model,
     SPRAY_CHECK(slot_indices.at(sorted_leaves[slot]) == kNotOwned);
     slot_indices[sorted_leaves[slot]] = slot;
     slots[slot].leaf_index = sorted_leaves[slot];
+    slots[slot].leaf = std::move(adopted_leaves[sorted_leaves[slot]]);
     pool.add_task(slot, get_home_thread(slot));
   }
   pool.run_tasks(
       [&](std::uint32_t slot, std::uint32_t /*thread*/) {
-        slots[slot].leaf = std::make_unique<Leaf>(*model, sorted_leaves[slot]);
+        if (!slots[slot].leaf) {
+          slots[slot].leaf = std::make_shared<Leaf>(*model, sorted_leaves[slot]);
+        }
         slots[slot].status = slots[slot].leaf->get_status();
       },
       /*is_parallel=*/true);
@@ -224,8 +227,9 @@ void Partition::Implementation::emit_batches(Slot& slot, ThreadState& thread,
       add_local_batch(batch);
     }
   }
-  if (!thread.remote_batches.empty()) {
-    handle_outbound(thread.remote_batches);
+  slot.status = slot.leaf->get_status();
+  if (handle_outbound) {
+    handle_outbound({slot.leaf_index, slot.status, batches, thread.remote_batches});
   }
   if (!thread.local_batches.empty()) {
     slot.local_outboxes[parity].store_batches(thread.local_batches);
@@ -258,13 +262,13 @@ void Partition::Implementation::run_leaf(std::uint32_t slot, std::uint32_t threa
       results[slot] = leaf.end_step(command.time);
   }
   emit_batches(slots[slot], thread, handle_outbound);
-  slots[slot].status = leaf.get_status();
   slots[slot].duration = std::chrono::steady_clock::now() - start_time;
 }
 
 Partition::Partition(const Model& model, std::span<const std::uint32_t> leaves,
-                     std::uint32_t thread_count, InboundLoader load_inbound)
-    : implementation_(std::make_unique<Implementation>(model, leaves, thread_count)) {
+                     std::uint32_t thread_count, InboundLoader load_inbound, LeafMap adopted_leaves)
+    : implementation_(std::make_unique<Implementation>(model, leaves, thread_count,
+                                                       std::move(adopted_leaves))) {
   implementation_->load_inbound = std::move(load_inbound);
 }
 
@@ -308,7 +312,7 @@ RoundStatus Partition::run_round(const RoundCommand& command,
   }
   for (ThreadState& thread : self.threads) {
     if (std::exchange(thread.has_emitted, false)) {
-      status.next_event_time = Picoseconds{0};
+      status.mark_emission();
     }
   }
   return status;
@@ -318,6 +322,18 @@ void Partition::expect_inbound(std::uint32_t leaf) {
   const std::uint32_t slot = implementation_->get_slot_index(leaf);
   implementation_->slots[slot].expects_inbound = true;
   implementation_->has_inbound[slot] = 1;  // Also after save_leaf has loaded the batches.
+}
+
+LeafMap Partition::release_leaves() {
+  LeafMap leaves;
+  for (Slot& slot : implementation_->slots) {
+    leaves[slot.leaf_index] = std::move(slot.leaf);
+  }
+  return leaves;
+}
+
+const RoundStatus& Partition::get_leaf_status(std::uint32_t leaf) const {
+  return implementation_->slots[implementation_->get_slot_index(leaf)].status;
 }
 
 nic::ClientEndpoint& Partition::handle_client_input(const nic::ClientInput& input,

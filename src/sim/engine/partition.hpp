@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -16,10 +17,20 @@
 
 namespace spray::engine {
 
-// Takes the batches of one leaf for leaves outside the partition, sorted by destination, as soon as
-// that leaf has finished the round. Called on any of the partition's threads, concurrently. The
-// batches and their data are valid only during the call.
-using OutboundHandler = std::function<void(std::span<const Batch>)>;
+class Leaf;
+using LeafMap = std::map<std::uint32_t, std::shared_ptr<Leaf>>;  // By leaf index.
+
+// What one leaf has produced in a round. The batches are sorted by destination.
+struct LeafOutput {
+  std::uint32_t leaf;
+  const RoundStatus& status;  // Without RoundStatus::mark_emission.
+  std::span<const Batch> batches;
+  std::span<const Batch> remote_batches;  // Those for leaves outside the partition.
+};
+
+// Called as soon as a leaf has run, on any of the partition's threads, concurrently. The output and
+// its data are valid only during the call.
+using OutboundHandler = std::function<void(const LeafOutput&)>;
 
 // Returns further batches that other partitions emitted for `leaf` in the last round, in any order,
 // and nothing after the last. Called concurrently for different leaves, with an index below the
@@ -32,10 +43,10 @@ using InboundLoader =
 // exception the partition can only be destroyed.
 class Partition {
  public:
-  // Creates `leaves` in their state at time 0. `model` must outlive the partition. The calling
-  // thread is one of the `thread_count`.
+  // Creates `leaves` in their state at time 0, except for `adopted_leaves`. `model` must outlive
+  // the partition. The calling thread is one of the `thread_count`.
   Partition(const Model& model, std::span<const std::uint32_t> leaves, std::uint32_t thread_count,
-            InboundLoader load_inbound = {});
+            InboundLoader load_inbound = {}, LeafMap adopted_leaves = {});
   Partition(const Partition&) = delete;
   Partition& operator=(const Partition&) = delete;
   ~Partition();
@@ -46,6 +57,12 @@ class Partition {
 
   // The next run_round or save_leaf calls the InboundLoader for `leaf`.
   void expect_inbound(std::uint32_t leaf);
+
+  // For another partition of the same model, without the batches of the last round, even those
+  // between these leaves. This partition can then only be destroyed.
+  [[nodiscard]] LeafMap release_leaves();
+  // Its part in the next round's status, unless it runs.
+  [[nodiscard]] const RoundStatus& get_leaf_status(std::uint32_t leaf) const;
 
   // Applies the commands of an attached client, whose NIC this partition owns, before a round that
   // starts at `now`. The result lives as long as the partition.

@@ -37,6 +37,8 @@ struct RoundStatus {
   fabric::PacketCounts packets;
 
   void merge(const RoundStatus& other);
+  // A leaf has emitted a batch, so the next window has work.
+  void mark_emission() { next_event_time = Picoseconds{0}; }
 };
 
 // What one leaf sends to another in one round. Not empty, and at most one for each pair of leaves.

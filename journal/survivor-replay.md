@@ -1,0 +1,30 @@
+# Replaying a lost owner's leaves without a spare
+
+## Problem
+
+With fewer than 64 workers there is no spare, and a spare would be expensive: 512 leaves take 31 machines of 8 cores three leaves a thread instead of two. So a loss rolled every owner back.
+
+## Design
+
+The first design had three mechanisms: a small exchange of its own among the replaying survivors, a merge of partitions, and a plan that starts from memory. The one that was built has only the last.
+A new epoch starts at the checkpoint's round, as after a rollback, with new connections. For a leaf that stays with its owner, a log stands in until the rounds reach its state.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What is logged? | Each leaf's encoded batches and status, those for the owner's own leaves included | The messages, as for a spare. They mix source leaves, lack the local batches and are addressed to ranks, so no leaf could leave a living owner |
+| How do the owners agree on the round at which they stopped? | They do not. Each catches up with its own leaves. Two differ by one round at most, so an owner sends everything from two rounds before its own | A query by the coordinator, with one more state in which a worker can be lost |
+| Where does a stopped owner stop? | Always after running a round, before its result. Its leaves then hold no batch of that round, and the logs resend all | Also after a result: a checkpoint may or may not have moved the batches into the leaves |
+| How does the controller follow? | The logged statuses merge with the replayed ones into the original status, which is compared with a logged checksum | Logging the merged summaries: the last one is missing on some owners |
+| A fault was injected since the checkpoint | Roll back | Replaying it needs a second model, since the kept leaves' one has the fault already |
+| Who decides what is kept? | The coordinator, from each owner's last report of its log. An owner that cannot comply reports that, and all roll back | |
+
+A move of leaves, to a worker that has returned or off a slow one, uses the same path, so only the moved leaves are restored.
+
+The log is as large as the traffic since the checkpoint. A sweep's checkpoints are minutes apart and its memory is planned tightly, and local workers share the user's memory, so neither keeps one.
+
+## Checks
+
+46 runs of random scenarios and of the main job's traffic, on two to five workers with one to four threads, lost up to eight workers each at random times. About 100 epochs kept leaves. Every finished run had one
+process's digest and CSV files, and none diverged or fell back. One run of 340,000 nearly empty rounds exceeded the script's 120 s on a loaded machine, while it was still advancing.
+
+The first version moved a survivor's leaf for nothing: a lost leaf's first preference was the holder of its image, and competed with that holder's own leaves. It now chooses after them.

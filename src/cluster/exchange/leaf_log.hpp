@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "cluster/exchange/parcel_codec.hpp"
+
+namespace spray::cluster {
+
+// What each of an owner's leaves has sent and reported in every round since a checkpoint. With it,
+// the owner repeats its part in those rounds without running the leaves.
+class LeafLog {
+ public:
+  static constexpr std::uint64_t kNoRound = UINT64_MAX;
+
+  // The log is complete from this round, which start_interval has named, or is kNoRound.
+  [[nodiscard]] std::uint64_t get_first_round() const { return first_round_; }
+  [[nodiscard]] bool is_recording() const { return first_round_ != kNoRound; }
+  [[nodiscard]] std::uint64_t get_size() const { return size_; }
+
+  // Before `round`, if a checkpoint has the state at its start. add_status must follow for every
+  // leaf.
+  void start_interval(std::uint64_t round);
+  void add_status(std::uint32_t leaf, std::uint64_t round, const engine::RoundStatus& status);
+
+  // For a leaf that has run in `round`. Thread-safe for different leaves.
+  void add_output(std::uint32_t leaf, std::uint64_t round, const engine::RoundStatus& status,
+                  EncodedBatches batches);
+  // Of all leaves of the run. Returns false if the log has another one for `round`.
+  [[nodiscard]] bool add_merged_status(std::uint64_t round, const engine::RoundStatus& status);
+
+  // Returns the part of `leaf` in the status of `round`, and passes its batches to `send_batches`.
+  engine::RoundStatus replay_leaf(std::uint32_t leaf, std::uint64_t round,
+                                  const std::function<void(EncodedBatches)>& send_batches) const;
+
+  // `round` must start an interval.
+  void drop_rounds_before(std::uint64_t round);
+  void drop_leaf(std::uint32_t leaf);
+  // Also stops the recording, until the next start_interval.
+  void drop_all_rounds();
+
+ private:
+  struct Entry {
+    std::uint64_t round = 0;
+    engine::RoundStatus status;
+    Bytes bytes{};
+    std::vector<EncodedBatches::Entry> index{};
+
+    [[nodiscard]] std::uint64_t get_size() const;
+  };
+
+  void add_entry(std::deque<Entry>& entries, Entry entry);
+
+  std::map<std::uint32_t, std::deque<Entry>> leaves_;  // By leaf, then round.
+  std::uint64_t first_round_ = kNoRound;
+  std::deque<std::uint64_t> status_checksums_;  // By round, from `first_round_`.
+  std::atomic<std::uint64_t> size_ = 0;
+};
+
+}  // namespace spray::cluster

@@ -1,0 +1,44 @@
+#include "cluster/worker/owner_state.hpp"
+
+#include <utility>
+
+namespace spray::cluster {
+namespace {
+
+Scenario append_faults(Scenario scenario, const std::vector<Fault>& faults) {
+  scenario.faults.insert(scenario.faults.end(), faults.begin(), faults.end());
+  return scenario;
+}
+
+}  // namespace
+
+OwnerState::OwnerState(const Scenario& scenario, const Plan& plan)
+    : model(append_faults(scenario, plan.injected_faults)),
+      epoch(plan.epoch),
+      injected_fault_count(plan.injected_faults.size()) {}
+
+bool OwnerState::continue_in_epoch(const Plan& plan, std::uint32_t rank) {
+  if (std::exchange(epoch, plan.epoch) != plan.continued_epoch ||
+      injected_fault_count != plan.injected_faults.size() ||
+      log.get_first_round() > plan.replay_point.round || next_round <= plan.replay_point.round) {
+    return false;
+  }
+  log.drop_rounds_before(plan.replay_point.round);
+  const auto is_kept = [&](std::uint32_t leaf) {
+    return plan.leaf_owners[leaf] == rank && plan.keeps_leaf(leaf);
+  };
+  for (std::uint32_t leaf = 0; leaf < plan.leaf_owners.size(); ++leaf) {
+    if (!is_kept(leaf)) {
+      kept_leaves.erase(leaf);
+      log.drop_leaf(leaf);
+    } else if (!kept_leaves.contains(leaf)) {
+      return false;
+    }
+  }
+  for (auto& [step, results] : step_results) {
+    std::erase_if(results, [&](const LeafResult& result) { return !is_kept(result.leaf); });
+  }
+  return true;
+}
+
+}  // namespace spray::cluster

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/exchange/leaf_log.hpp"
+#include "cluster/protocol/control_messages.hpp"
+#include "sim/engine/partition.hpp"
+
+namespace spray::cluster {
+
+// The part of an owner that the next epoch can continue.
+//
+// Such an epoch starts at the checkpoint's round like any other, but only the leaves that have
+// changed their owner run from their images. A kept leaf is ahead of them: the log stands in for it
+// until the rounds have caught up. journal/survivor-replay.md has the reasons.
+struct OwnerState {
+  // For an owner that keeps no leaf. `scenario` lacks the plan's injected faults.
+  OwnerState(const Scenario& scenario, const Plan& plan);
+
+  // Reduces the state of the previous epoch to the leaves that `plan` keeps on `rank`. Returns
+  // false if it lacks one, or a round since the checkpoint, or has other faults.
+  [[nodiscard]] bool continue_in_epoch(const Plan& plan, std::uint32_t rank);
+
+  // Whether the log stands in for the kept leaves in `round`.
+  [[nodiscard]] bool is_catching_up(std::uint64_t round) const { return round < next_round; }
+  // Whether the kept leaves run after `round`, and so need its batches.
+  [[nodiscard]] bool needs_input(std::uint64_t round) const { return round + 1 >= next_round; }
+  // Whether another owner's kept leaves may. An owner is at most one round ahead of another.
+  [[nodiscard]] bool may_peers_need_input(std::uint64_t round) const {
+    return needs_input(round + 1);
+  }
+
+  engine::Model model;
+  std::uint64_t epoch;
+  std::uint64_t injected_fault_count;
+  LeafLog log;
+  // Of the steps that the coordinator may not have committed.
+  std::map<std::uint32_t, std::vector<LeafResult>> step_results;
+  // They have run the rounds before `next_round`, and have taken no batch of the last of those.
+  // Their pointers are null after the last round of the run.
+  engine::LeafMap kept_leaves;
+  std::uint64_t next_round = 0;
+};
+
+}  // namespace spray::cluster
