@@ -28,10 +28,10 @@ class StripeTrain {
     length_ = static_cast<std::uint32_t>(
         std::clamp<std::uint64_t>(stripe_count / kMinTurnCount, length_, profile.train_length));
   }
-  // A stripe has needed a detour, which short turns spread more evenly. Lasts for a cycle of the
-  // spines.
+  // A stripe has needed a detour, which short turns spread more evenly. Turns of changing lengths
+  // would break the order of the peers, so this lasts as long as the evidence of a fault.
   void suspend_trains(const Profile& profile, Picoseconds now) {
-    resume_time_ = now + profile.label_count * profile.slot_time;
+    resume_time_ = now + profile.hold_down_time;
   }
 
   // Appends a stripe whose record has `stripe_id` and `generation`.
