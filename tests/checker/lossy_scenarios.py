@@ -75,6 +75,31 @@ def draw_fault(generator: random.Random, has_host_faults: bool) -> Table:
     return fault
 
 
+def add_schedule(generator: random.Random, scenario: Table) -> None:
+    """Moves the job and its faults to a late start, and adds drains and omitted blocks."""
+    choose = generator.choice
+    job, start_ns = scenario["job"], choose((0, 2**32, generator.randrange(29 * 86_400 * 10**9)))
+    job |= {"start_time": f"{start_ns}ns", "first_step": choose((0, 1, 10**6))}
+    if generator.random() < 0.5:
+        job["compute_time"] = job.pop("step_period")
+    for block in scenario["traffic"][1:]:
+        block["every"] = choose((1, 2, 3))
+    for fault in scenario["fault"]:
+        offset_ns = int(fault["at"].removesuffix("ns")) + choose((0, 0, 300 * 10**6))
+        fault["at"] = f"{start_ns + offset_ns}ns"
+        if fault["target"] == "fabric-link" and generator.random() < 0.5:
+            fault |= {"target": "transceiver", "lanes": 1 + (scenario["fabric"]["spines"] > 1)}
+    for _ in range(choose((0, 1, 3))):
+        drain = {
+            "target": choose(("fabric-link", "nic-link", "leaf", "spine", "plane")),
+            "kind": "drain",
+            "notice": choose(("1ns", "5us", "100us", "1s")),
+            "at": f"{start_ns + generator.randrange(200_000) + choose((0, 0, 300 * 10**6))}ns",
+            "duration": choose(("15us", "400us")),
+        }
+        scenario["fault"].append(drain)
+
+
 def draw_scenario(seed: int) -> Table:
     """Only a scenario with faults of hosts has a timeout that an outage can exceed."""
     generator = random.Random(seed)
@@ -82,7 +107,7 @@ def draw_scenario(seed: int) -> Table:
     host_count, mtu = choose((2, 3, 5, 8, 12)), choose((256, 1500, 4096, 4096, 9000))
     leaf_size = choose((1, 2, 4, 4, 8))
     has_host_faults = generator.random() < 0.3
-    return {
+    scenario = {
         "seed": seed,
         "fabric": {
             "hosts": host_count,
@@ -112,3 +137,6 @@ def draw_scenario(seed: int) -> Table:
         ],
         "fault": [draw_fault(generator, has_host_faults) for _ in range(choose((0, 1, 2, 3, 5)))],
     }
+    if seed % 5 < 2:
+        add_schedule(generator, scenario)
+    return scenario

@@ -10,6 +10,7 @@ PROMISED_RECOVERY_US = 200
 HEADER_SIZE = 64
 # To microseconds, and to bytes in one.
 UNIT_FACTORS = {"ps": 1e-6, "ns": 1e-3, "us": 1.0, "ms": 1e3, "s": 1e6, "Gbps": 125.0}
+UNIT_FACTORS |= {"min": 60e6, "h": 3600e6, "d": 86400e6}
 
 
 def parse_quantity(text: str) -> float:

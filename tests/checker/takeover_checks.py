@@ -61,7 +61,7 @@ class TakeoverCluster:
         self.injections: list[Injection] = []
         self.injects_faults = arguments[0] == "run"
         self.counts: Counter[str] = Counter()
-        self.fencing_deadline = 0.0  # Unix time until which a partition may hide a successor.
+        self.fencing_deadline = 0.0  # Unix time until which two equal sides may both have a quorum.
         self.start_coordinator(0)
 
     def start_worker(self, machine: Machine) -> subprocess.Popen[bytes]:
@@ -238,7 +238,8 @@ class TakeoverFaults:
         self._cluster.run_load(12)
         for machine in machines:
             machine.drop_packets_from([])
-        self._cluster.fencing_deadline = time.time() + 6 * WORKER_TIMEOUT_SECONDS
+        if 2 * len(set(side) & set(self._cluster.workers)) == self._cluster.worker_count:
+            self._cluster.fencing_deadline = time.time() + 6 * WORKER_TIMEOUT_SECONDS
 
 
 def run_faults(cluster: TakeoverCluster) -> None:
@@ -266,7 +267,7 @@ def check_injections(cluster: TakeoverCluster, index: int, results: Path) -> Non
         is_confirmed = injection.process.poll() == 0
         is_refused = REFUSAL_TEXT in injection.log_path.read_text()
         if is_confirmed and count == 0 and is_partitioned and injection.machine_index != index:
-            cluster.counts["faults_of_other_side"] += 1  # A known issue.
+            cluster.counts["faults_of_other_side"] += 1
             continue
         if not is_confirmed <= count <= (not is_refused):
             name = injection.log_path.stem
