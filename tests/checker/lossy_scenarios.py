@@ -100,6 +100,28 @@ def add_schedule(generator: random.Random, scenario: Table) -> None:
         scenario["fault"].append(drain)
 
 
+def add_trains(generator: random.Random, scenario: Table) -> None:
+    """Trains need eight planes, and an all-to-all with 64 packets a write for each spine."""
+    choose = generator.choice
+    leaf_size, mtu = choose((2, 3, 4)), choose((256, 1024))
+    scenario["fabric"] |= {"planes": 8, "nics_per_leaf": leaf_size, "spines": leaf_size}
+    scenario["transport"] |= {"mtu": mtu, "train_length": choose((0, 2, 3, 4))}
+    scenario["job"]["steps"] = choose((1, 2))
+    size = 64 * mtu * leaf_size + choose((0, 1, generator.randrange(128 * mtu)))
+    write_count = choose((1, 1, 2))
+    scenario["traffic"][0] = {
+        "name": "block0",
+        "pattern": "all-to-all",
+        "size": choose((size, [size, 2 * size])),
+        "group_size": choose((3, 5, 6)),
+        "placement": choose(("contiguous", "strided")),
+        "writes": write_count,
+        "overlap": write_count > 1 and generator.random() < 0.5,
+    }
+    for fault in scenario["fault"]:
+        fault["at"] = f"{generator.randrange(30_000)}ns"
+
+
 def draw_scenario(seed: int) -> Table:
     """Only a scenario with faults of hosts has a timeout that an outage can exceed."""
     generator = random.Random(seed)
@@ -137,6 +159,8 @@ def draw_scenario(seed: int) -> Table:
         ],
         "fault": [draw_fault(generator, has_host_faults) for _ in range(choose((0, 1, 2, 3, 5)))],
     }
+    if seed % 7 < 2:
+        add_trains(generator, scenario)
     if seed % 5 < 2:
         add_schedule(generator, scenario)
     return scenario

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from batch_checks import CHECKPOINT_PATTERN, compare_results, draw_scenario
-from test_bed import TestBed, Violation, wait_until
+from test_bed import EPOCH_PATTERN, TestBed, Violation, wait_until
 from virtual_machines import Machine
 
 PORT = 7000
@@ -22,7 +22,12 @@ WORKER_TIMEOUT_SECONDS = 0.5
 ACTION_COUNT = 8
 MAX_INJECTION_COUNT = 40
 RETRY_STATUS = 3
-SWEEP_RUN_COUNT = 3
+COMMAND_OPTIONS = {
+    "run": ["--set=job.steps=400"],
+    "sweep": ["--set=job.steps=400", "--seeds=1-3"],
+    "forecast": ["--duration=2s", "--samples=1500", "--set=output.writes=1.0"],
+}
+TABLE_NAMES = {"run": [], "sweep": ["sweep.csv"], "forecast": ["forecast.json", "lost_time.csv"]}
 REFUSAL_TEXT = "not injected"
 
 
@@ -59,7 +64,9 @@ class TakeoverCluster:
         self.active_index = 0
         self.finished_indices: set[int] = set()
         self.injections: list[Injection] = []
-        self.injects_faults = arguments[0] == "run"
+        self._injects_faults = arguments[0] == "run"
+        # A forecast's runs are too short for a checkpoint.
+        self._progress_pattern = EPOCH_PATTERN if arguments[0] == "forecast" else CHECKPOINT_PATTERN
         self.counts: Counter[str] = Counter()
         self.fencing_deadline = 0.0  # Unix time until which two equal sides may both have a quorum.
         self.start_coordinator(0)
@@ -101,7 +108,7 @@ class TakeoverCluster:
 
     def inject_fault(self) -> None:
         number = len(self.injections)
-        if not self.injects_faults or not self.coordinators or number == MAX_INJECTION_COUNT:
+        if not self._injects_faults or not self.coordinators or number == MAX_INJECTION_COUNT:
             return
         index = self.bed.random.choice(list(self.coordinators))
         probability = (2001 + number) / 100000
@@ -123,17 +130,17 @@ class TakeoverCluster:
             time.sleep(0.02)
             self.supervise_processes()
 
-    def count_checkpoints(self) -> int:
+    def count_progress_events(self) -> int:
         names = [path.stem for path in self.bed.directory.glob("coordinator*.log")]
-        return sum(self.bed.count_log_matches(name, CHECKPOINT_PATTERN) for name in names)
+        return sum(self.bed.count_log_matches(name, self._progress_pattern) for name in names)
 
-    def wait_for_checkpoints(self, count: float) -> None:
+    def wait_for_progress(self, count: float) -> None:
         """Also returns once a coordinator has finished."""
-        expected_count = self.count_checkpoints() + count
+        expected_count = self.count_progress_events() + count
 
         def has_progressed() -> bool:
             self.supervise_processes()
-            return bool(self.finished_indices) or self.count_checkpoints() >= expected_count
+            return bool(self.finished_indices) or self.count_progress_events() >= expected_count
 
         wait_until(has_progressed, "17: the run made no progress", interval=0.02)
 
@@ -246,7 +253,7 @@ def run_faults(cluster: TakeoverCluster) -> None:
     faults = TakeoverFaults(cluster)
     names = [name for name in vars(TakeoverFaults) if not name.startswith("_")]
     for name in cluster.bed.random.choices(names, k=ACTION_COUNT):
-        cluster.wait_for_checkpoints(2)
+        cluster.wait_for_progress(2)
         cluster.inject_fault()
         cluster.run_load(0.3)
         if cluster.finished_indices:
@@ -255,18 +262,19 @@ def run_faults(cluster: TakeoverCluster) -> None:
         getattr(faults, name)()
         cluster.counts[name] += 1
         cluster.run_load(1)
-    cluster.wait_for_checkpoints(float("inf"))
+    cluster.wait_for_progress(float("inf"))
 
 
 def check_injections(cluster: TakeoverCluster, index: int, results: Path) -> None:
     faults = tomllib.loads((results / "scenario.toml").read_text())["fault"]
     fault_counts = Counter(fault.get("probability") for fault in faults)
-    is_partitioned = (results / "summary.json").stat().st_mtime < cluster.fencing_deadline
+    finish_time = (results / "summary.json").stat().st_mtime
     for injection in cluster.injections:
         count = fault_counts[injection.probability]
         is_confirmed = injection.process.poll() == 0
         is_refused = REFUSAL_TEXT in injection.log_path.read_text()
-        if is_confirmed and count == 0 and is_partitioned and injection.machine_index != index:
+        is_hidden = finish_time < max(cluster.fencing_deadline, injection.log_path.stat().st_mtime)
+        if is_confirmed and count == 0 and is_hidden and injection.machine_index != index:
             cluster.counts["faults_of_other_side"] += 1
             continue
         if not is_confirmed <= count <= (not is_refused):
@@ -276,22 +284,22 @@ def check_injections(cluster: TakeoverCluster, index: int, results: Path) -> Non
         cluster.counts[f"{outcome}_injections"] += 1
 
 
-def check_takeover_faults(bed: TestBed, is_sweep: bool = False) -> Counter[str]:
-    (bed.directory / "job.toml").write_text(draw_scenario(bed).replace("steps = 150", "steps = 400"))
-    sweep_command = ["sweep", "job.toml", f"--seeds=1-{SWEEP_RUN_COUNT}"]
-    cluster = TakeoverCluster(bed, sweep_command if is_sweep else ["run", "job.toml"])
+def check_takeover_faults(command_name: str, bed: TestBed) -> Counter[str]:
+    (bed.directory / "job.toml").write_text(draw_scenario(bed))
+    command = [command_name, "job.toml", *COMMAND_OPTIONS[command_name]]
+    cluster = TakeoverCluster(bed, command)
     run_faults(cluster)
     for index in cluster.finished_indices:
         results = cluster.machines[index].directory / "results"
         expected = bed.directory / f"expected{index}"
-        command = sweep_command if is_sweep else ["run", str(results / "scenario.toml")]
-        bed.start_program("expected", "spray", *command, f"--output={expected}", "--threads=1").wait()
-        if is_sweep:
-            if (results / "sweep.csv").read_bytes() != (expected / "sweep.csv").read_bytes():
-                raise Violation("65: sweep.csv differs from that of an undisturbed sweep")
-            for number in range(SWEEP_RUN_COUNT):
-                compare_results(results / f"run-{number}", expected / f"run-{number}")
-        else:
+        if command_name == "run":
             check_injections(cluster, index, results)
-            compare_results(results, expected)
+            command = ["run", str(results / "scenario.toml")]
+        bed.start_program("expected", "spray", *command, f"--output={expected}", "--threads=1").wait()
+        for path in [*expected.glob("summary.json"), *expected.glob("run-*/summary.json")]:
+            compare_results(results / path.parent.relative_to(expected), path.parent)
+            cluster.counts["equal_runs"] += 1
+        for name in TABLE_NAMES[command_name]:
+            if (results / name).read_bytes() != (expected / name).read_bytes():
+                raise Violation(f"5: {name} differs from that of an undisturbed {command_name}")
     return cluster.counts
