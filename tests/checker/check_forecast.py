@@ -53,7 +53,8 @@ def draw_scenario(seed: int, period_ns: int) -> Table:
     )
     traffic = [{"name": "first", "jitter": choose(("0us", "20us")), **choose(patterns)}]
     if generator.random() < 0.4:
-        traffic.append(choose(patterns) | choose(({"after": "first"}, {"every": 7}, {})))
+        schedules: tuple[Table, ...] = ({"after": "first"}, {"every": 7}, {})
+        traffic.append(choose(patterns) | choose(schedules))
     hour_count = STEP_COUNT * period_ns / 3.6e12
     processes = []
     for fault_type, target_ratio in generator.sample(FAULT_TYPES, choose((1, 2, 4))):

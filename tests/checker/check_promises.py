@@ -34,6 +34,7 @@ CHECKS: dict[str, Callable[[TestBed], Counter[str]]] = {
     "takeover_run": partial(takeover_checks.check_takeover_faults, "run"),
     "takeover_sweep": partial(takeover_checks.check_takeover_faults, "sweep"),
     "takeover_forecast": partial(takeover_checks.check_takeover_faults, "forecast"),
+    "takeover_workers": takeover_checks.check_overlapping_faults,
     "machine_records": machine_checks.check_machine_records,
     "libfabric_machine_records": machine_checks.check_libfabric_machine_records,
     "libfabric_udp": partial(provider_checks.check_udp_faults, FabricLoad),

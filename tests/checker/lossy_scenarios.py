@@ -89,9 +89,10 @@ def add_schedule(generator: random.Random, scenario: Table) -> None:
         fault["at"] = f"{start_ns + offset_ns}ns"
         if fault["target"] == "fabric-link" and generator.random() < 0.5:
             fault |= {"target": "transceiver", "lanes": 1 + (scenario["fabric"]["spines"] > 1)}
+    targets = ["fabric-link", "nic-link", "leaf", "plane"]
     for _ in range(choose((0, 1, 3))):
         drain = {
-            "target": choose(("fabric-link", "nic-link", "leaf", "spine", "plane")),
+            "target": choose(targets if "pods" in scenario["fabric"] else [*targets, "spine"]),
             "kind": "drain",
             "notice": choose(("1ns", "5us", "100us", "1s")),
             "at": f"{start_ns + generator.randrange(200_000) + choose((0, 0, 300 * 10**6))}ns",
@@ -120,6 +121,22 @@ def add_trains(generator: random.Random, scenario: Table) -> None:
     }
     for fault in scenario["fault"]:
         fault["at"] = f"{generator.randrange(30_000)}ns"
+
+
+def add_pods(generator: random.Random, scenario: Table) -> None:
+    choose = generator.choice
+    fabric = scenario["fabric"]
+    host_count = fabric["hosts"]
+    fabric |= {
+        "pods": choose([count for count in range(2, host_count + 1) if host_count % count == 0]),
+        "cores": choose((1, 2, 4)),
+        "core_link_delay": choose(("100ns", "1us", "5us", "50us")),
+        "uplink_rate": choose((fabric["link_rate"], "50Gbps", "400Gbps")),
+        "core_link_rate": choose((fabric["link_rate"], "50Gbps", "400Gbps")),
+    }
+    for fault in scenario["fault"]:
+        if fault["target"] in ("spine", "fabric-link") and generator.random() < 0.6:
+            fault["target"] = "core" if fault["target"] == "spine" else "core-link"
 
 
 def draw_scenario(seed: int) -> Table:
@@ -161,6 +178,8 @@ def draw_scenario(seed: int) -> Table:
     }
     if seed % 7 < 2:
         add_trains(generator, scenario)
+    if seed % 11 < 3:
+        add_pods(generator, scenario)
     if seed % 5 < 2:
         add_schedule(generator, scenario)
     return scenario

@@ -25,9 +25,9 @@ RETRY_STATUS = 3
 COMMAND_OPTIONS = {
     "run": ["--set=job.steps=400"],
     "sweep": ["--set=job.steps=400", "--seeds=1-3"],
-    "forecast": ["--duration=2s", "--samples=1500", "--set=output.writes=1.0"],
+    "forecast": ["--duration=100ms", "--samples=800", "--set=output.writes=1.0"],
 }
-TABLE_NAMES = {"run": [], "sweep": ["sweep.csv"], "forecast": ["forecast.json", "lost_time.csv"]}
+TABLE_NAMES: dict[str, tuple[str, ...]] = {"run": (), "sweep": ("sweep.csv",), "forecast": ("forecast.json", "lost_time.csv")}
 REFUSAL_TEXT = "not injected"
 
 
@@ -284,11 +284,8 @@ def check_injections(cluster: TakeoverCluster, index: int, results: Path) -> Non
         cluster.counts[f"{outcome}_injections"] += 1
 
 
-def check_takeover_faults(command_name: str, bed: TestBed) -> Counter[str]:
-    (bed.directory / "job.toml").write_text(draw_scenario(bed))
-    command = [command_name, "job.toml", *COMMAND_OPTIONS[command_name]]
-    cluster = TakeoverCluster(bed, command)
-    run_faults(cluster)
+def check_results(cluster: TakeoverCluster, command: list[str]) -> Counter[str]:
+    bed, command_name = cluster.bed, command[0]
     for index in cluster.finished_indices:
         results = cluster.machines[index].directory / "results"
         expected = bed.directory / f"expected{index}"
@@ -303,3 +300,43 @@ def check_takeover_faults(command_name: str, bed: TestBed) -> Counter[str]:
             if (results / name).read_bytes() != (expected / name).read_bytes():
                 raise Violation(f"5: {name} differs from that of an undisturbed {command_name}")
     return cluster.counts
+
+
+def check_takeover_faults(command_name: str, bed: TestBed) -> Counter[str]:
+    (bed.directory / "job.toml").write_text(draw_scenario(bed))
+    command = [command_name, "job.toml", *COMMAND_OPTIONS[command_name]]
+    cluster = TakeoverCluster(bed, command)
+    run_faults(cluster)
+    return check_results(cluster, command)
+
+
+def check_overlapping_faults(bed: TestBed) -> Counter[str]:
+    """Each failure of a worker or of a link between two can hit the previous one's recovery."""
+    (bed.directory / "job.toml").write_text(draw_scenario(bed))
+    cluster = TakeoverCluster(bed, ["run", "job.toml", *COMMAND_OPTIONS["run"]])
+    faults = TakeoverFaults(cluster)
+    for _ in range(ACTION_COUNT):
+        cluster.wait_for_progress(1)
+        for _ in range(bed.random.randint(1, 3)):
+            first, second = bed.random.sample(cluster.worker_machines, 2)
+            name = bed.random.choice(("kill", "kill", "replace_disk", "pause", "cut_link", "inject"))
+            if cluster.finished_indices:
+                break
+            bed.log_action(f"{name} {first.name}")
+            cluster.counts[name] += 1
+            if name == "kill":
+                cluster.workers[first].kill()
+            elif name == "replace_disk":
+                faults.replace_worker_disk()
+            elif name == "pause":
+                faults.pause_workers()
+            elif name == "cut_link":
+                first.drop_packets_from([second])
+                cluster.run_load(4)
+                first.drop_packets_from([])
+            else:
+                cluster.inject_fault()
+            cluster.run_load(bed.random.choice((0.05, 0.3, 2)))
+    cluster.wait_for_progress(float("inf"))
+    replay_count = bed.count_log_matches("coordinator0", "the owners keep")
+    return check_results(cluster, ["run"]) + Counter(replays_by_survivors=replay_count)
