@@ -35,6 +35,7 @@ struct FabricConfig {
   std::uint32_t control_buffer_size = 128 * 1024;
   double ecn_min_share = 0.2;
   double ecn_max_share = 0.8;
+  double ecn_probability = 1.0;  // At `ecn_max_share`. Every packet above that is marked.
   bool trimming = true;
   Picoseconds signal_delay = std::chrono::microseconds{10};
   std::uint32_t pod_count = 1;

@@ -37,8 +37,8 @@ hosts = 16
 
 [transport]
 #path_label = "source-route"      # Or "entropy".
-#path_selection = "adaptive"      # Baselines: "reps", "oblivious", "single-path".
-#congestion_control = "adaptive"  # Baseline: "nscc".
+#path_selection = "adaptive"      # Baselines: "reps", "oblivious", "single-path", "ecmp".
+#congestion_control = "adaptive"  # Baselines: "nscc", "dcqcn", "dctcp".
 #tail_parity = true
 #mtu = 4096
 #timeout = "100ms"

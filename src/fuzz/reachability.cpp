@@ -132,6 +132,7 @@ bool is_reachable(const Scenario& scenario, const Topology& topology, NicId sour
     case transport::PathSelection::kAdaptive:
       return std::ranges::max(shares) >= kMinSurvivalShare;
     case transport::PathSelection::kSinglePath:
+    case transport::PathSelection::kEcmp:
       return std::ranges::min(shares) >= kMinSurvivalShare;
     default:
       return std::accumulate(shares.begin(), shares.end(), 0.0) >=

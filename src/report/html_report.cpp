@@ -11,6 +11,7 @@
 #include "report/critical_path_output.hpp"
 #include "report/derived_metrics.hpp"
 #include "report/link_groups.hpp"
+#include "report/link_output.hpp"
 #include "report/summary_json.hpp"
 #include "report/suspect_output.hpp"
 #include "report/write_causes.hpp"
@@ -258,6 +259,7 @@ std::string format_html_report(const RunSummary& summary) {
   data["traffic"] = make_traffic(summary);
   data["faults"] = make_faults(summary);
   data["maps"] = make_maps(summary);
+  data["links"] = make_links_json(summary);
   data["lossy_links"] = make_lossy_links(summary);
   data["suspects"] = make_suspects_json(summary.suspects);
   data["last_writes"] = make_slow_writes(summary, totals.last_writes);

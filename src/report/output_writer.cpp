@@ -13,6 +13,7 @@
 #include "analysis/verdicts/step_verdicts.hpp"
 #include "base/machine.hpp"
 #include "report/html_report.hpp"
+#include "report/link_output.hpp"
 #include "report/result_table.hpp"
 #include "report/summary_json.hpp"
 #include "report/suspect_output.hpp"
@@ -238,6 +239,11 @@ void OutputWriter::write_summary_files(RunStatus status, const RunCost& cost,
       suspects::find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
   std::vector<store::OutputFile> files;
   files.push_back({store::kSuspectsName, format_suspects_csv(state.scenario->fabric, suspects)});
+  if (state.scenario->output.watches_links()) {
+    files.push_back(
+        {store::kLinksName, format_links_csv(state.results.totals.watched_ports, state.topology,
+                                             state.scenario->output.bin)});
+  }
   RunSummary summary{*state.scenario, state.topology, state.plan, state.results,
                      status,          cost,           control,    suspects};
   files.push_back({store::kReportName, format_html_report(summary)});

@@ -47,6 +47,7 @@ void RunResults::add_step(metrics::ResultChunk chunk, const Scenario& scenario) 
     slowest_step = std::move(detail);
   }
   steps.push_back(std::move(step));
+  fabric::keep_deepest_ports(chunk.totals.watched_ports, scenario.output.deepest_port_count);
   totals.merge(std::move(chunk.totals));
 }
 

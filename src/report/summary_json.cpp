@@ -19,7 +19,6 @@ namespace spray::report {
 namespace {
 
 constexpr std::array kStatusNames{"finished", "interrupted", "failed"};
-constexpr std::array kTierNames{"leaf_uplink", "spine", "leaf_downlink", "spine_uplink", "core"};
 constexpr std::array kResourceNames{"nic_outbound",     "nic_inbound",  "leaf_uplinks",
                                     "leaf_downlinks",   "connection",   "ring_chain",
                                     "dependency_chain", "window",       "post_interval",

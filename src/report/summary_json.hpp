@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
@@ -12,6 +13,10 @@
 namespace spray::report {
 
 using Json = nlohmann::ordered_json;
+
+// By metrics::PortTier.
+inline constexpr std::array kTierNames{"leaf_uplink", "spine", "leaf_downlink", "spine_uplink",
+                                       "core"};
 
 // The contents of summary.json. Its last key, `run`, is appended afterwards, since the formatting
 // of many steps can be the peak of the run's memory.

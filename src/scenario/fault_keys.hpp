@@ -42,6 +42,10 @@ inline constexpr auto kFaultCoordinates = [] {
   });
 }();
 
+inline bool has_pod_coordinate(FaultTarget target, const FabricConfig& fabric) {
+  return fabric.has_pods() && (target == FaultTarget::kSpine || target == FaultTarget::kCoreLink);
+}
+
 constexpr bool has_direction(FaultTarget target) {
   return target == FaultTarget::kFabricLink || target == FaultTarget::kNicLink ||
          target == FaultTarget::kNic || target == FaultTarget::kCoreLink;

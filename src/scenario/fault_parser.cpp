@@ -96,8 +96,7 @@ void parse_kind_parameters(const TableReader& table, const FabricConfig& fabric,
 Fault parse_common_keys(const TableReader& table, const FabricConfig& fabric, FaultTarget target) {
   Fault fault;
   fault.target = target;
-  fault.has_pod =
-      fabric.has_pods() && (target == FaultTarget::kSpine || target == FaultTarget::kCoreLink);
+  fault.has_pod = has_pod_coordinate(target, fabric);
   fault.kind = table.require_value("kind").read_enum<FaultKind>();
   const bool is_host_kind = fault.kind == FaultKind::kCrash || fault.kind == FaultKind::kPause;
   if (is_host_kind != (fault.target == FaultTarget::kHost)) {

@@ -2,9 +2,12 @@
 
 #include <array>
 #include <cstddef>
+#include <span>
 #include <string_view>
+#include <type_traits>
 
 #include "scenario/scenario.hpp"
+#include "transport/policy_registry.hpp"
 
 // How scenario files spell each enumeration, in the order of the enumerators.
 namespace spray {
@@ -23,11 +26,6 @@ template <>
 inline constexpr auto kEnumNames<Cabling> = make_names("sequential", "rail-optimized");
 template <>
 inline constexpr auto kEnumNames<transport::PathLabel> = make_names("source-route", "entropy");
-template <>
-inline constexpr auto kEnumNames<transport::PathSelection> = make_names("adaptive", "reps",
-                                                                        "oblivious", "single-path");
-template <>
-inline constexpr auto kEnumNames<transport::CongestionControl> = make_names("adaptive", "nscc");
 template <>
 inline constexpr auto kEnumNames<transport::Priority> = make_names("normal", "high");
 template <>
@@ -52,8 +50,19 @@ template <>
 inline constexpr auto kEnumNames<FaultDirection> = make_names("both", "up", "down");
 
 template <typename Enum>
+constexpr std::span<const std::string_view> list_enum_names() {
+  if constexpr (std::is_same_v<Enum, transport::PathSelection>) {
+    return transport::list_path_selections();
+  } else if constexpr (std::is_same_v<Enum, transport::CongestionControl>) {
+    return transport::list_congestion_controls();
+  } else {
+    return kEnumNames<Enum>;
+  }
+}
+
+template <typename Enum>
 constexpr std::string_view get_enum_name(Enum value) {
-  return kEnumNames<Enum>.at(static_cast<std::size_t>(value));
+  return list_enum_names<Enum>()[static_cast<std::size_t>(value)];
 }
 
 }  // namespace spray

@@ -8,10 +8,12 @@
 #include "scenario/fault_parser.hpp"
 #include "scenario/hardware_parser.hpp"
 #include "scenario/limits.hpp"
+#include "scenario/output_parser.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/table_reader.hpp"
 #include "scenario/text.hpp"
 #include "scenario/traffic_parser.hpp"
+#include "scenario/transport_parser.hpp"
 
 namespace spray {
 namespace {
@@ -21,22 +23,6 @@ using namespace std::chrono_literals;
 constexpr auto kTopLevelKeys = make_names("version", "seed", "fabric", "hardware", "transport",
                                           "job", "traffic", "fault", "fault_process", "output");
 constexpr auto kBlockKeys = make_names("traffic", "fault", "fault_process");
-
-transport::TransportConfig parse_transport(const ValueReader& value) {
-  const TableReader table(
-      value, make_names("path_label", "path_selection", "congestion_control", "tail_parity", "mtu",
-                        "timeout", "initial_sequence", "train_length"));
-  transport::TransportConfig config;
-  table.read_enum("path_label", config.path_label);
-  table.read_enum("path_selection", config.path_selection);
-  table.read_enum("congestion_control", config.congestion_control);
-  table.read_boolean("tail_parity", config.tail_parity);
-  table.read_size("mtu", config.mtu, transport::kMinMtu, transport::kMaxMtu);
-  table.read_duration("timeout", config.timeout, 1us, kMaxDelay);
-  table.read_integer("initial_sequence", config.initial_sequence, 0, UINT32_MAX);
-  table.read_integer("train_length", config.train_length, 0, transport::kMaxTrainLength);
-  return config;
-}
 
 void parse_topology(const TableReader& table, FabricConfig& config) {
   table.read_integer("nics_per_host", config.nics_per_host, 1, kMaxNicsPerHost);
@@ -62,6 +48,9 @@ void parse_queues(const TableReader& table, std::uint32_t mtu, FabricConfig& con
     const auto [low, high] = ecn->read_bounds();
     config.ecn_min_share = low.read_number(0.0, 1.0);
     config.ecn_max_share = high.read_number(config.ecn_min_share, 1.0);
+  }
+  if (const auto probability = table.find_value("ecn_probability")) {
+    config.ecn_probability = probability->read_number(0.0, 1.0);
   }
   table.read_boolean("trimming", config.trimming);
 }
@@ -108,8 +97,8 @@ FabricConfig parse_fabric(const ValueReader& value, std::uint32_t mtu) {
   const TableReader table(
       value, make_names("hosts", "nics_per_host", "planes", "nic_ports", "cabling", "nics_per_leaf",
                         "spines", "link_rate", "link_delay", "switch_latency", "port_buffer",
-                        "control_buffer", "ecn", "trimming", "signal_delay", "uplink_rate", "pods",
-                        "cores", "core_link_rate", "core_link_delay"));
+                        "control_buffer", "ecn", "ecn_probability", "trimming", "signal_delay",
+                        "uplink_rate", "pods", "cores", "core_link_rate", "core_link_delay"));
   FabricConfig config;
   parse_topology(table, config);
   if (const auto rate = table.find_value("link_rate")) {
@@ -148,26 +137,6 @@ JobConfig parse_job(const ValueReader& value) {
   return config;
 }
 
-OutputConfig parse_output(const ValueReader& value, const FabricConfig& fabric) {
-  const TableReader table(value, make_names("writes", "bin", "watch_nics"));
-  OutputConfig config;
-  if (const auto writes = table.find_value("writes"); writes && !writes->is_word("true")) {
-    config.write_share = writes->is_word("false") ? 0.0 : writes->read_number(0.0, 1.0);
-  }
-  table.read_duration("bin", config.bin, 1ns, kMaxDelay);
-  const auto watched = table.find_value("watch_nics");
-  config.watches_all_nics = watched && watched->is_word("all");
-  if (watched && !config.watches_all_nics) {
-    std::vector<NicId>& nics = config.watched_nics;
-    for (const ValueReader& element : watched->read_elements()) {
-      nics.push_back(element.read_integer(0, fabric.get_nic_count() - 1));
-    }
-    std::sort(nics.begin(), nics.end());
-    nics.erase(std::unique(nics.begin(), nics.end()), nics.end());
-  }
-  return config;
-}
-
 std::vector<ValueReader> read_blocks(const TableReader& root, std::string_view key,
                                      std::size_t max_count) {
   const std::optional<ValueReader> value = root.find_value(key);
@@ -203,10 +172,10 @@ StreamedScenario parse_root(const DocumentNode& document, const std::filesystem:
   if (const auto job = root.find_value("job")) {
     scenario.job = parse_job(*job);
   }
-  if (const auto output = root.find_value("output")) {
-    scenario.output = parse_output(*output, scenario.fabric);
-  }
   const Topology topology(scenario.fabric);
+  if (const auto output = root.find_value("output")) {
+    scenario.output = parse_output(*output, topology);
+  }
   scenario.traffic = parse_traffic(read_blocks(root, "traffic", kMaxTrafficBlockCount), topology,
                                    scenario.job.step_count, directory);
   FaultParser fault_parser(scenario, topology, streamed_duration);

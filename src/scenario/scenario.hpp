@@ -208,12 +208,19 @@ struct OutputConfig {
   Picoseconds bin = std::chrono::microseconds{10};
   bool watches_all_nics = false;
   std::vector<NicId> watched_nics;  // Sorted.
+  // `watch_links`: at most one is set. Only the targets and their coordinates count.
+  std::uint32_t deepest_port_count = 0;
+  std::vector<Fault> watched_targets;
+
+  [[nodiscard]] bool watches_links() const {
+    return deepest_port_count != 0 || !watched_targets.empty();
+  }
 
   bool operator==(const OutputConfig&) const = default;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(write_share, bin, watches_all_nics, watched_nics);
+    archive(write_share, bin, watches_all_nics, watched_nics, deepest_port_count, watched_targets);
   }
 };
 

@@ -41,7 +41,7 @@ class ValueReader {
 
   template <typename Enum>
   [[nodiscard]] Enum read_enum() const {
-    return static_cast<Enum>(read_choice(kEnumNames<Enum>));
+    return static_cast<Enum>(read_choice(list_enum_names<Enum>()));
   }
 
   // The elements of an array; any other value is its own single element.

@@ -80,6 +80,9 @@ void write_fabric(TomlWriter& writer, const FabricConfig& fabric) {
   writer.write_string("port_buffer", format_size(fabric.port_buffer_size));
   writer.write_string("control_buffer", format_size(fabric.control_buffer_size));
   writer.write_literal("ecn", fmt::format("[{}, {}]", fabric.ecn_min_share, fabric.ecn_max_share));
+  if (fabric.ecn_probability != FabricConfig{}.ecn_probability) {
+    writer.write_literal("ecn_probability", fabric.ecn_probability);
+  }
   writer.write_literal("trimming", fabric.trimming);
   writer.write_duration("signal_delay", fabric.signal_delay);
   // The text identifies a stored run, and earlier releases lack these keys.
@@ -121,6 +124,18 @@ void write_transport(TomlWriter& writer, const transport::TransportConfig& confi
   writer.write_literal("initial_sequence", config.initial_sequence);
   if (config.train_length != 0) {
     writer.write_literal("train_length", config.train_length);
+  }
+  if (config.queue_pair_count != 1) {
+    writer.write_literal("queue_pairs", config.queue_pair_count);
+  }
+  for (std::size_t index = 0; const transport::ControllerGain& gain : transport::list_gains()) {
+    const std::optional<double> value = config.gains.at(index++);
+    const std::string key = fmt::format("{}.{}", gain.controller, gain.key);
+    if (value && gain.unit == transport::Gain::Unit::kPicoseconds) {
+      writer.write_duration(key, Picoseconds{static_cast<std::int64_t>(*value)});
+    } else if (value) {
+      writer.write_literal(key, *value);
+    }
   }
 }
 
@@ -225,15 +240,19 @@ void write_traffic(TomlWriter& writer, const Scenario& scenario, std::size_t blo
   write_optional_keys(writer, scenario, block);
 }
 
-void write_fault(TomlWriter& writer, const Fault& fault) {
-  writer.begin_table("[[fault]]");
-  writer.write_enum("target", fault.target);
-  writer.write_enum("kind", fault.get_named_kind());
+void write_coordinates(TomlWriter& writer, const Fault& fault) {
   for (const FaultCoordinate& coordinate : kFaultCoordinates) {
     if (coordinate.is_named_in(fault)) {
       writer.write_literal(coordinate.key, fault.*coordinate.member);
     }
   }
+}
+
+void write_fault(TomlWriter& writer, const Fault& fault) {
+  writer.begin_table("[[fault]]");
+  writer.write_enum("target", fault.target);
+  writer.write_enum("kind", fault.get_named_kind());
+  write_coordinates(writer, fault);
   if (fault.kind == FaultKind::kFlap) {
     writer.write_duration("period", fault.period);
     writer.write_duration("down_time", fault.down_time);
@@ -267,6 +286,14 @@ void write_output(TomlWriter& writer, const OutputConfig& output) {
     writer.write_string("watch_nics", "all");
   } else {
     writer.write_literal("watch_nics", fmt::format("[{}]", fmt::join(output.watched_nics, ", ")));
+  }
+  if (output.deepest_port_count != 0) {
+    writer.write_literal("watch_links", output.deepest_port_count);
+  }
+  for (const Fault& target : output.watched_targets) {
+    writer.begin_table("[[output.watch_links]]");
+    writer.write_enum("target", target.target);
+    write_coordinates(writer, target);
   }
 }
 

@@ -10,6 +10,7 @@ inline constexpr const char* kSummaryName = "summary.json";
 inline constexpr const char* kReportName = "report.html";
 inline constexpr const char* kWritesName = "writes.csv";
 inline constexpr const char* kThroughputName = "throughput.csv";
+inline constexpr const char* kLinksName = "links.csv";
 inline constexpr const char* kSuspectsName = "suspects.csv";
 inline constexpr const char* kRunRecordName = ".spray-run";
 inline constexpr const char* kControlDirectoryName = ".spray-control";

@@ -15,8 +15,8 @@ namespace spray::store {
 namespace {
 
 // summary.json goes first: it must not outlive the rows that it describes.
-constexpr std::array<std::string_view, 5> kResultNames{kSummaryName, kReportName, kSuspectsName,
-                                                       kWritesName, kThroughputName};
+constexpr std::array<std::string_view, 6> kResultNames{kSummaryName, kReportName, kSuspectsName,
+                                                       kLinksName,   kWritesName, kThroughputName};
 
 // scenario.toml goes last: without a record, it shows that the other files are a run's.
 void sort_names(std::vector<std::string>& names) {
@@ -49,6 +49,9 @@ std::vector<std::string> list_result_names(const Scenario& scenario) {
   std::vector<std::string> names(kResultNames.begin(), kResultNames.end());
   if (scenario.output.write_share == 0.0) {
     std::erase(names, kWritesName);
+  }
+  if (!scenario.output.watches_links()) {
+    std::erase(names, kLinksName);
   }
   return names;
 }

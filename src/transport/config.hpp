@@ -1,14 +1,17 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/units.hpp"
 
 namespace spray::transport {
 
 enum class PathLabel : std::uint8_t { kSourceRoute, kEntropy };
-enum class PathSelection : std::uint8_t { kAdaptive, kReps, kOblivious, kSinglePath };
-enum class CongestionControl : std::uint8_t { kAdaptive, kNscc };
+// Indexes into the lists of policy_registry.hpp. A further policy needs no enumerator.
+enum class PathSelection : std::uint8_t { kAdaptive, kReps, kOblivious, kSinglePath, kEcmp };
+enum class CongestionControl : std::uint8_t { kAdaptive, kNscc, kDcqcn };
 
 inline constexpr std::uint32_t kMinMtu = 256;
 inline constexpr std::uint32_t kMaxMtu = 65'536;
@@ -28,6 +31,10 @@ struct TransportConfig {
   // Stripes of a train, or 0 for as many as the port buffers allow. 4 takes 6% off the main
   // job's simulation and adds 1.8% to its step; it suits only surveys (journal/stripe-trains.md).
   std::uint32_t train_length = 0;
+
+  std::uint32_t queue_pair_count = 1;  // Of PathSelection::kEcmp.
+  // Those that the scenario sets, in the order of list_gains.
+  std::array<std::optional<double>, 32> gains{};
 
   bool operator==(const TransportConfig&) const = default;
 };

@@ -1,15 +1,19 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <string_view>
 #include <utility>
 #include <variant>
+#include <vector>
 
 #include "base/error.hpp"
 #include "transport/profile.hpp"
 
 namespace spray::transport {
 
-// Holds the first of its policies whose `static bool is_selected(const Profile&)` is true. Calls of
+// Holds the policy whose `kName` the scenario selects. Policies that share a name decide among
+// themselves with `static bool is_selected(const Profile&)`; the first match wins. Calls of
 // `DefaultPolicy` are inlined; those of the others stay out of the caller's instruction stream.
 template <typename DefaultPolicy, typename... OtherPolicies>
 class PolicyVariant {
@@ -17,6 +21,22 @@ class PolicyVariant {
   // Reads only `profile.config` and `profile.topology`.
   explicit PolicyVariant(const Profile& profile) {
     SPRAY_CHECK(try_select<DefaultPolicy>(profile) || (try_select<OtherPolicies>(profile) || ...));
+  }
+
+  // Calls the template `visitor` with each policy's type.
+  static void visit_types(auto visitor) {
+    visitor.template operator()<DefaultPolicy>();
+    (visitor.template operator()<OtherPolicies>(), ...);
+  }
+  // Without duplicates.
+  static std::vector<std::string_view> list_names() {
+    std::vector<std::string_view> names;
+    visit_types([&]<typename Policy>() {
+      if (std::ranges::count(names, Policy::kName) == 0) {
+        names.push_back(Policy::kName);
+      }
+    });
+    return names;
   }
 
   // Returns `visitor(policy)`.
@@ -58,11 +78,16 @@ class PolicyVariant {
  private:
   template <typename Policy>
   bool try_select(const Profile& profile) {
-    if (!Policy::is_selected(profile)) {
-      return false;
+    bool is_selected = false;
+    if constexpr (requires { Policy::is_selected(profile); }) {
+      is_selected = Policy::is_selected(profile);
+    } else {
+      is_selected = Policy::get_selected_name(profile.config) == Policy::kName;
     }
-    policy_.template emplace<Policy>();
-    return true;
+    if (is_selected) {
+      policy_.template emplace<Policy>();
+    }
+    return is_selected;
   }
 
   template <typename Policy, typename... LaterPolicies, typename Variant, typename Visitor>

@@ -142,6 +142,12 @@ void Profile::derive_common_constants() {
   paths = PathPolicy(*this).visit([]<typename Policy>(const Policy&) { return Policy::kTraits; });
   grants_rates = CongestionController(*this).visit(
       []<typename Controller>(const Controller&) { return Controller::kGrantsRates; });
+  gains = resolve_gains(config);
+  if (config.path_selection == PathSelection::kSinglePath) {
+    config.queue_pair_count = 1;
+  }
+  connection_port_count =
+      paths.has_fixed_paths ? std::min(config.queue_pair_count, port_count) : port_count;
   stripe_size = paths.is_striped ? std::min(port_count, kMaxStripeSize) : 1;
 
   const auto count_sent_packets = [&](Picoseconds duration) {

@@ -2,6 +2,7 @@
 
 #include "base/topology.hpp"
 #include "transport/config.hpp"
+#include "transport/gains.hpp"
 
 namespace spray::transport {
 
@@ -25,6 +26,7 @@ struct PathTraits {
   bool weighs_delays = false;      // A late packet counts against its route too.
   bool retires_links = false;      // So do those of fabric links, which a label names.
   bool has_member_labels = false;  // Each member of a data stripe has its own label.
+  bool has_fixed_paths = false;    // A connection uses TransportConfig::queue_pair_count paths.
 };
 
 // The protocol's constants, derived from the network's rate, delay and buffer. Immutable, and
@@ -103,8 +105,10 @@ struct Profile {
   std::uint32_t sequence_range = 0;  // Unacknowledged packets of a connection; a power of two.
 
   // Congestion control.
-  float byte_rate = 0;    // Of all ports, in wire bytes a picosecond.
-  float packet_rate = 0;  // Of one NIC, in packets a picosecond.
+  GainValues gains{};                       // Of the CongestionController.
+  std::uint32_t connection_port_count = 1;  // That one connection can use.
+  float byte_rate = 0;                      // Of all ports, in wire bytes a picosecond.
+  float packet_rate = 0;                    // Of one NIC, in packets a picosecond.
   float bandwidth_delay_product = 0;
   float max_window = 0;
   Picoseconds target_delay{};   // Queueing delay when a receiver's senders have their fair shares.

@@ -609,6 +609,7 @@ bool Receiver::is_covered_by_train(const PendingAck& ack, std::uint32_t member_c
 
 SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const PathHealth& health,
                                                          PendingAck& ack, Picoseconds now) {
+  nic.counters.marked_packets += count_bits(ack.marked & ~ack.trimmed);
   record_congestion(nic, health, count_bits(ack.arrived | ack.trimmed), count_bits(ack.trimmed),
                     count_bits(ack.marked & ~ack.trimmed), now);
   if (nic.profile->balances_planes()) {

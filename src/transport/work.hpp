@@ -98,6 +98,7 @@ struct Counters {
   std::uint64_t data_packets = 0;  // First transmissions.
   std::uint64_t retransmitted_packets = 0;
   std::uint64_t parity_packets = 0;
+  std::uint64_t marked_packets = 0;    // Untrimmed data packets that arrived with an ECN mark.
   std::uint64_t spurious_packets = 0;  // Data packets of which a copy had arrived before.
   std::uint64_t control_packets = 0;   // ACKs, NACKs, probes and notices sent.
   std::uint64_t timeouts =

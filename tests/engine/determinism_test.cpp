@@ -123,6 +123,22 @@ TEST(DeterminismTest, MatchesOracleUnderCongestion) {
       {"transport.path_label=entropy", "fabric.nics_per_leaf=70", "fabric.spines=40"}));
 }
 
+TEST(DeterminismTest, WatchedPortsMatchOracleAndSurviveMoves) {
+  const auto check = [](Scenario scenario) {
+    scenario.output.deepest_port_count = 100'000;
+    scenario.output.bin = std::chrono::microseconds{1};
+    PartitionedRun run(scenario, 2);
+    for (std::uint32_t round = 1; run.run_round(); ++round) {
+      if (std::has_single_bit(round)) {
+        run.move_leaves(1 + round % 3);
+      }
+    }
+    EXPECT_TRUE(run.get_summary().port_samples == run_oracle(scenario).port_samples);
+  };
+  check_random_scenarios(8'000'000, 25, check);
+  check_random_scenarios(1'000'008'000'000, 10, check);  // With pods.
+}
+
 // The last two have delays of many windows.
 TEST(DeterminismTest, MatchesOracleWithHardwareDelays) {
   for (const char* assignment : {"fabric.nics_per_leaf=70", "transport.path_label=entropy",

@@ -134,6 +134,8 @@ void OracleFabric::enqueue_packet(const Link& link, WholePacket packet) {
 void OracleFabric::dequeue_packet(const Link& link) {
   Port& port = get_port(link);
   WholePacket packet{};
+  const std::uint64_t queue_size = port.data.size;
+  std::uint32_t marked_count = 0;
   if (port.control.size != 0) {
     packet = port.control.pop_packet();
   } else if (port.trimmed.size != 0 &&
@@ -148,11 +150,19 @@ void OracleFabric::dequeue_packet(const Link& link) {
     if (port.data.size >
         ecn.draw_threshold(ecn.get_multiplier(link.hop, link.plane),
                            fabric::make_order_key(packet.enqueue_time, packet.salt))) {
+      marked_count = (packet.member.marks & PacketMarks::kEcn) == 0 ? 1 : 0;
       packet.member.marks |= PacketMarks::kEcn;
     }
   } else {
     port.is_busy = false;
     return;
+  }
+  if (model_->scenario.output.watches_links()) {
+    counter_updates_.push_back({.time = events_->get_time(),
+                                .link = link,
+                                .ports = {.peak_queue_size = queue_size},
+                                .sent_size = packet.wire_size,
+                                .marked_count = marked_count});
   }
   events_->push_event({events_->get_time() + transmit_packet(link, packet, events_->get_time()),
                        EventKind::kDequeue, link});
@@ -196,7 +206,15 @@ void OracleFabric::commit_counters(Picoseconds end_time, RunSummary& summary) {
         return update.link.hop != Hop::kNicToLeaf &&
                update.time >= get_counter_horizon(update.link.hop, end_time);
       });
-  for (const auto& [time, link, packets, ports] : due_updates) {
+  for (const auto& [time, link, packets, ports, sent_size, marked_count] : due_updates) {
+    if (model_->scenario.output.watches_links() && link.hop != Hop::kNicToLeaf) {
+      summary.add_port_sample(
+          link, {time / model_->scenario.output.bin, sent_size,
+                 static_cast<std::uint32_t>(ports.peak_queue_size), marked_count,
+                 static_cast<std::uint32_t>(ports.trimmed_packets),
+                 static_cast<std::uint32_t>(ports.dropped_data_packets + ports.dropped_headers +
+                                            ports.dropped_control_packets)});
+    }
     summary.packets.merge(packets);
     if (ports != metrics::PortTotals{}) {
       summary.totals

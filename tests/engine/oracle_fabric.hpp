@@ -70,6 +70,8 @@ class OracleFabric {
     fabric::Link link;
     fabric::PacketCounts packets{};
     metrics::PortTotals ports{};
+    std::uint32_t sent_size = 0;
+    std::uint32_t marked_count = 0;
   };
 
   Port& get_port(const fabric::Link& link) {

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
+#include <map>
+#include <tuple>
 #include <utility>
 
 #include "analysis/metrics/result_chunk.hpp"
@@ -18,7 +21,30 @@ struct RunSummary {
   bool is_stuck = false;
   metrics::ResultChunk open_step;  // Of the leaves that have ended the current step.
 
+  // By the port and the bin: the five values of a PortSample, unless all are 0.
+  std::map<std::tuple<fabric::Hop, std::uint32_t, std::uint32_t, std::uint32_t, std::uint32_t,
+                      std::uint32_t, std::int64_t>,
+           std::array<std::uint64_t, 5>>
+      port_samples;
+
+  void add_port_sample(const fabric::Link& link, const fabric::PortSample& sample) {
+    if (sample.sent_size + sample.peak_queue_size + sample.trimmed_count + sample.dropped_count !=
+        0) {
+      auto& values = port_samples[{link.hop, link.plane, link.leaf, link.peer, link.pod, link.core,
+                                   sample.bin}];
+      values = {values[0] + sample.sent_size,
+                std::max<std::uint64_t>(values[1], sample.peak_queue_size),
+                values[2] + sample.marked_count, values[3] + sample.trimmed_count,
+                values[4] + sample.dropped_count};
+    }
+  }
+
   void add_chunk(const Model& model, metrics::ResultChunk chunk) {
+    for (const auto& [link, samples] : std::exchange(chunk.totals.watched_ports, {})) {
+      for (const fabric::PortSample& sample : samples) {
+        add_port_sample(link, sample);
+      }
+    }
     open_step.merge(std::move(chunk));
     if (open_step.leaf_count == model.topology.get_leaf_count()) {
       std::ranges::sort(open_step.rows, {}, &metrics::LeafRows::leaf);

@@ -18,6 +18,7 @@ inline constexpr std::array kCounterFields{
     CounterField{"retransmitted", &transport::Counters::retransmitted_packets},
     CounterField{"parity", &transport::Counters::parity_packets},
     CounterField{"spurious", &transport::Counters::spurious_packets},
+    CounterField{"marked", &transport::Counters::marked_packets},
     CounterField{"control", &transport::Counters::control_packets},
     CounterField{"timeouts", &transport::Counters::timeouts},
     CounterField{"rejected", &transport::Counters::rejected_packets},

@@ -141,6 +141,7 @@ void Totals::merge(Totals other) {
   ports.merge(std::move(other.ports));
   links.merge(std::move(other.links));
   evidence.merge(std::move(other.evidence));
+  std::ranges::move(other.watched_ports, std::back_inserter(watched_ports));
   loss_repair_times.merge(other.loss_repair_times);
   merge_top_elements(longest_writes, other.longest_writes, kSlowestWriteCount, has_longer_duration);
   merge_top_elements(last_writes, other.last_writes, kSlowestWriteCount, has_later_completion);

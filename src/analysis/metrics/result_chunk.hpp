@@ -17,6 +17,7 @@
 #include "analysis/verdicts/drain_times.hpp"
 #include "analysis/verdicts/placement_series.hpp"
 #include "sim/fabric/port.hpp"
+#include "sim/fabric/port_series.hpp"
 
 // Mergeable results. Every value is an integer, and every merge is a sum, a minimum, a maximum or a
 // top-K under a total order, so the outcome does not depend on the partition or the merge order.
@@ -263,6 +264,7 @@ struct Totals {
   KeyedTable<PortGroup, PortTotals> ports;
   HashedTable<LinkId, LinkTotals> links;
   suspects::Evidence evidence;
+  std::vector<fabric::PortSeries> watched_ports;  // Of the whole run, in its last step.
   Histogram loss_repair_times;
   std::vector<SlowWrite> longest_writes;  // Sorted by has_longer_duration.
   std::vector<SlowWrite> last_writes;     // Sorted by has_later_completion.
@@ -272,7 +274,7 @@ struct Totals {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(digest, counters, transport_memory_size, blocks, faults, incasts, ports, links,
-            evidence, loss_repair_times, longest_writes, last_writes);
+            evidence, watched_ports, loss_repair_times, longest_writes, last_writes);
   }
 };
 

@@ -255,7 +255,8 @@ Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
   // refutes congestion.
   if (table.get_components().spans_planes(id) || scenario.fabric.plane_count == 1 ||
       scenario.fabric.nic_ports == NicPorts::kOnePlane ||
-      scenario.transport.path_selection == transport::PathSelection::kSinglePath) {
+      scenario.transport.path_selection == transport::PathSelection::kSinglePath ||
+      scenario.transport.path_selection == transport::PathSelection::kEcmp) {
     return Cause::kCongestion;
   }
   const double load = compute_relative_load(

@@ -253,7 +253,7 @@ function drawDistribution(container, blocks) {
   });
 }
 
-// `share` is in (0, 1].
+// `share` is in [0, 1].
 function getMapColor(share) {
   const position = share * (MAP_COLORS.length - 1);
   const index = Math.min(Math.floor(position), MAP_COLORS.length - 2);
@@ -262,14 +262,21 @@ function getMapColor(share) {
   return `rgb(${MAP_COLORS[index].map(mixChannel)})`;
 }
 
-// `values` has one row of columns for each plane. `limit` ends the colour scale; by default the
-// largest value does.
-function drawMap(container, setup, leavesPerColumn, {title, values, formatValue, limit}) {
+// `values` has one row of columns for each plane. The colours span the values above 0, unless those
+// differ by at most `resolution`.
+function drawMap(container, setup, leavesPerColumn, {title, values, formatValue, resolution}) {
   const maximum = Math.max(...values);
   if (maximum === 0) {
     container.append(createElement("h3", title, createElement("span.note", "none")));
     return;
   }
+  const minimum = resolution ? Math.min(...values.filter((value) => value > 0)) : 0;
+  if (maximum - minimum <= resolution && !values.includes(0)) {
+    const note = `about ${formatValue(maximum)} everywhere; the trims and drops tell the ports apart`;
+    container.append(createElement("h3", title, createElement("span.note", note)));
+    return;
+  }
+  const scaleStart = maximum - minimum <= resolution ? 0 : minimum;
   const columnCount = values.length / setup.planes;
   const cells = values.map((value, index) => ({
     x: index % columnCount,
@@ -289,9 +296,9 @@ function drawMap(container, setup, leavesPerColumn, {title, values, formatValue,
       title,
       createElement(
         "span.note",
-        `largest at ${describeCell(cells[values.indexOf(maximum)])}\u2003 0`,
+        `largest at ${describeCell(cells[values.indexOf(maximum)])}\u2003 ${formatValue(scaleStart)}`,
         scale,
-        formatValue(limit ?? maximum),
+        formatValue(maximum),
       ),
     ),
   );
@@ -320,7 +327,7 @@ function drawMap(container, setup, leavesPerColumn, {title, values, formatValue,
         {
           data: cells,
           backgroundColor: ({raw}) =>
-            raw?.value ? getMapColor(raw.value / (limit ?? maximum)) : emptyColor,
+            raw?.value ? getMapColor((raw.value - scaleStart) / (maximum - scaleStart)) : emptyColor,
           width: ({chart}) => (chart.chartArea?.width ?? 0) / columnCount - gap + (gap ? 0 : 0.5),
           height: ({chart}) => (chart.chartArea?.height ?? 0) / setup.planes - 1,
         },

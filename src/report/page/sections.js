@@ -219,7 +219,7 @@ function showMaps() {
         title: "Peak queue",
         values: combineTiers("peak_queue", Math.max),
         formatValue: formatSize,
-        limit: setup.port_buffer_bytes,
+        resolution: setup.port_buffer_bytes / 16,
       },
     ].forEach((map) => drawMap(container, setup, leavesPerColumn, map));
     container.append(createNote("A spine port counts towards the leaf that it points at."));
@@ -406,6 +406,7 @@ if (slowestStep) {
   showTimeCharts();
   showWrites();
   showMaps();
+  showLinks();
   showSuspects();
   showLossyLinks();
   showCounters();

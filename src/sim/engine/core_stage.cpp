@@ -37,8 +37,12 @@ CoreStage::CoreStage(fabric::LeafLinks& links, Picoseconds window_duration)
   if (network.topology.count_core_ports(links.leaf) != 0) {
     arrivals_.resize(network.config.plane_count);
     for (std::uint32_t plane = 0; plane < network.config.plane_count; ++plane) {
-      tiers_[0].ports.emplace_back(network, Hop::kSpineToCore, plane, links.leaf);
-      tiers_[1].ports.emplace_back(network, Hop::kCoreToSpine, plane, links.leaf);
+      tiers_[0]
+          .ports.emplace_back(network, Hop::kSpineToCore, plane, links.leaf)
+          .select_watched_ports(links);
+      tiers_[1]
+          .ports.emplace_back(network, Hop::kCoreToSpine, plane, links.leaf)
+          .select_watched_ports(links);
     }
   }
 }
@@ -143,6 +147,14 @@ Picoseconds CoreStage::get_next_event_time() const {
     }
   }
   return time;
+}
+
+void CoreStage::take_series(std::vector<fabric::PortSeries>& series) {
+  for (Tier& tier : tiers_) {
+    for (fabric::SwitchPorts& ports : tier.ports) {
+      ports.take_series(series);
+    }
+  }
 }
 
 void CoreStage::record_counters(metrics::LeafRecorder& recorder) {

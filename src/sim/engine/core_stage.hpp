@@ -31,6 +31,8 @@ class CoreStage {
   // As RoundStatus::next_event_time.
   [[nodiscard]] Picoseconds get_next_event_time() const;
   void record_counters(metrics::LeafRecorder& recorder);
+  // As SwitchPorts::take_series.
+  void take_series(std::vector<fabric::PortSeries>& series);
 
   template <typename Archive>
   void visit_state(Archive& archive) {

@@ -297,6 +297,40 @@ double estimate_throughput_size(const Model& model, std::uint32_t leaf) {
   return kBytesPerWatchedBin * watched_count + kBytesPerLeafBin * max_count;
 }
 
+// Of the series for links.csv, which are kept for the whole run.
+double estimate_port_series_size(const Model& model, std::uint32_t leaf) {
+  const Scenario& scenario = model.scenario;
+  if (!scenario.output.watches_links()) {
+    return 0.0;
+  }
+  double bin_count = 0.0;
+  double port_count = 0.0;
+  for (std::uint32_t plane = 0; plane < scenario.fabric.plane_count; ++plane) {
+    for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
+      bin_count = std::max(bin_count, plane == 0 ? estimate_bin_count(model, nic) : 0.0);
+      port_count += model.network.is_watched({fabric::Hop::kLeafToNic, plane, leaf, nic}) ? 1 : 0;
+    }
+    for (std::uint32_t spine = 0; spine < scenario.fabric.spine_count; ++spine) {
+      port_count += model.network.is_watched(fabric::make_uplink(
+                        model.topology, fabric::Hop::kLeafToSpine, plane, leaf, spine))
+                        ? 2
+                        : 0;
+    }
+    for (std::uint32_t port = 0; port < model.topology.count_core_ports(leaf); ++port) {
+      port_count += model.network.is_watched(
+                        fabric::make_core_link(model.topology, fabric::Hop::kSpineToCore, plane,
+                                               model.topology.get_core_link(leaf, port)))
+                        ? 2
+                        : 0;
+    }
+  }
+  // The vectors grow by doubling. Named ports all become rows, too.
+  const double sample_size = 1.5 * sizeof(fabric::PortSample) +
+                             (scenario.output.watched_targets.empty() ? 0 : kBytesPerWatchedBin);
+  return port_count *
+         (sizeof(fabric::PortSeries) + sample_size * bin_count * scenario.job.step_count);
+}
+
 // A critical path has an entry for each block of a chain of `after` keys.
 double estimate_critical_path_size(std::span<const TrafficBlock> blocks) {
   std::vector<std::uint32_t> chain_lengths(blocks.size(), 1);
@@ -366,7 +400,7 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
              kBytesPerPort * port_count + estimate_incast_size(model, leaf) +
              estimate_failover_size(model, leaf) + estimate_short_stripe_size(model, leaf) +
              estimate_evidence_size(model, leaf) + estimate_hardware_memory_size(model, leaf) +
-             estimate_throughput_size(model, leaf) +
+             estimate_throughput_size(model, leaf) + estimate_port_series_size(model, leaf) +
              estimate_bytes_per_packet(model, leaf) * estimate_window_packet_count(model, leaf));
 }
 

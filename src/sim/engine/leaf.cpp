@@ -65,7 +65,9 @@ Leaf::Leaf(const Model& model, std::uint32_t leaf)
                       window_duration_ / 2 + hop_delay};
   for (std::size_t tier = 0; tier < kTierCount; ++tier) {
     for (std::uint32_t plane = 0; plane < model.scenario.fabric.plane_count; ++plane) {
-      ports_[tier].emplace_back(model.network, kTierHops[tier], plane, leaf);
+      ports_[tier]
+          .emplace_back(model.network, kTierHops[tier], plane, leaf)
+          .select_watched_ports(links_);
     }
   }
 }
@@ -309,7 +311,18 @@ metrics::ResultChunk Leaf::end_step(Picoseconds next_start_time) {
     }
   }
   core_stage_.record_counters(recorder_);
-  return recorder_.end_step(next_start_time);
+  metrics::ResultChunk chunk = recorder_.end_step(next_start_time);
+  if (chunk.step + 1 == model_->scenario.job.step_count) {
+    for (std::vector<fabric::SwitchPorts>& tier : ports_) {
+      for (fabric::SwitchPorts& ports : tier) {
+        ports.take_series(chunk.totals.watched_ports);
+      }
+    }
+    core_stage_.take_series(chunk.totals.watched_ports);
+    fabric::keep_deepest_ports(chunk.totals.watched_ports,
+                               model_->scenario.output.deepest_port_count);
+  }
+  return chunk;
 }
 
 std::span<const Batch> Leaf::emit_batches(Workspace& workspace, Outbox* outbox) {

@@ -18,7 +18,8 @@ class EcnMarker {
   EcnMarker(const FabricConfig& config, std::uint32_t full_wire_size, std::uint64_t seed)
       : seed_(hash_values(seed, 0x65636e)) {
     for (std::size_t level = 0; level < kLevelCount; ++level) {
-      const double fraction = (static_cast<double>(level) + 0.5) / kLevelCount;
+      const double rank = (static_cast<double>(level) + 0.5) / kLevelCount;
+      const double fraction = rank < config.ecn_probability ? rank / config.ecn_probability : 1.0;
       const double share =
           config.ecn_min_share + fraction * (config.ecn_max_share - config.ecn_min_share);
       sizes_[level] = static_cast<std::uint32_t>(share * config.port_buffer_size);

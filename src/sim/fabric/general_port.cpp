@@ -28,12 +28,15 @@ Picoseconds GeneralPort::run_port(const Context& context, PortArrivals arrivals,
     }
     for (; arrival != arrivals_end && get_time(*arrival) <= idle_time; ++arrival) {
       enqueue_packet(*arrival);
+      record_queue_size(get_sample(get_time(*arrival)));
     }
     if (idle_time >= context.horizon) {
       break;
     }
     if (!is_empty()) {
-      send_packet(dequeue_packet());
+      PortSample& sample = get_sample(idle_time);
+      record_queue_size(sample);
+      send_packet(dequeue_packet(sample));
     }
   }
 
@@ -106,10 +109,12 @@ inline void GeneralPort::enqueue_packet(Packet packet) {
     }
     if (!config_->trimming) {
       ++counters.dropped_data_packets;
+      ++get_sample(get_time(packet)).dropped_count;
       context_.links->drop_packet(packet, context_.link, get_time(packet));
       return;
     }
     ++counters.trimmed_packets;
+    ++get_sample(get_time(packet)).trimmed_count;
     context_.links->trim_packet(packet, context_.link, get_time(packet));
   }
   enqueue_header(packet, trimmed_);
@@ -121,11 +126,13 @@ inline void GeneralPort::enqueue_header(const Packet& packet, PacketQueue& queue
     ++(transport::is_data_class(context_.links->get_header(packet))
            ? counters.dropped_headers
            : counters.dropped_control_packets);
+    ++get_sample(get_time(packet)).dropped_count;
     context_.links->drop_packet(packet, context_.link, get_time(packet));
   }
 }
 
-inline Packet GeneralPort::dequeue_packet() {
+inline Packet GeneralPort::dequeue_packet(PortSample& sample) {
+  sample.sent_size += kHeaderSize;
   if (!control_.empty()) {
     return control_.pop_packet(kHeaderSize);
   }
@@ -142,6 +149,8 @@ inline Packet GeneralPort::dequeue_packet() {
   Packet packet = data_.pop_packet(data_size);
   const bool is_marked = data_.get_byte_count() > context_.links->network->ecn.draw_threshold(
                                                       context_.ecn_multiplier, packet.key);
+  sample.sent_size += data_size - kHeaderSize;
+  sample.marked_count += is_marked && (packet.flags & PacketFlags::kEcn) == 0 ? 1 : 0;
   packet.flags |= is_marked ? PacketFlags::kEcn : std::uint8_t{0};
   return packet;
 }

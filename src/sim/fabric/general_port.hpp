@@ -8,6 +8,7 @@
 #include "sim/fabric/lane.hpp"
 #include "sim/fabric/leaf_links.hpp"
 #include "sim/fabric/port.hpp"
+#include "sim/fabric/port_series.hpp"
 
 namespace spray::fabric {
 
@@ -62,6 +63,7 @@ class GeneralPort {
     Port* port;
     PortCounters* counters;
     Buffer<Packet>* output;
+    PortSeries* series;  // Null unless the port is watched.
   };
 
   // Commits the transmissions that start before the horizon, and appends the packets that wait or
@@ -81,10 +83,21 @@ class GeneralPort {
     return get_key_time(packet.key, context_.horizon);
   }
 
+  // Of the bin of `time`, or a scratch value if the port is not watched.
+  PortSample& get_sample(Picoseconds time) {
+    return context_.series == nullptr
+               ? unused_sample_
+               : context_.series->get_sample(time, context_.links->network->output.bin);
+  }
+  void record_queue_size(PortSample& sample) const {
+    sample.peak_queue_size =
+        std::max(sample.peak_queue_size, static_cast<std::uint32_t>(data_.get_byte_count()));
+  }
+
   void hold_remaining_packets(HeldLanes& held);
   void enqueue_packet(Packet packet);
   void enqueue_header(const Packet& packet, PacketQueue& queue);
-  Packet dequeue_packet();
+  Packet dequeue_packet(PortSample& sample);
   void send_packet(const Packet& packet);
   void route_packet(LeafLinks::Arrival arrival);
   // Appends the merge of `left` and `right` to `output`.
@@ -94,6 +107,7 @@ class GeneralPort {
   Context context_{};
   const FabricConfig* config_ = nullptr;
   const Network::TierTiming* timing_ = nullptr;
+  PortSample unused_sample_;
   PacketQueue data_;
   PacketQueue trimmed_;
   PacketQueue control_;

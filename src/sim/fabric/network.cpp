@@ -40,6 +40,7 @@ Network::Network(const Scenario& scenario, const Topology& fabric_topology,
       max_packet_duration(config.get_min_rate().compute_serialization_delay(mtu + kHeaderSize)),
       hardware(scenario.hardware, scenario.seed),
       ecn(config, mtu + kHeaderSize, scenario.seed),
+      output(scenario.output),
       faults(fabric_topology, scenario.faults, scenario.seed),
       has_sequential_nics_(config.nic_ports == NicPorts::kAllPlanes &&
                            config.cabling == Cabling::kSequential &&
@@ -50,6 +51,7 @@ Network::Network(const Scenario& scenario, const Topology& fabric_topology,
       timings_{make_timing(scenario, LinkTier::kNic), make_timing(scenario, LinkTier::kUplink),
                make_timing(scenario, LinkTier::kCore)},
       seed_(hash_values(scenario.seed, 0x726f757465) | 1),
+      watched_targets_(fabric_topology, output.watched_targets, scenario.seed),
       trace_(std::move(trace_options)) {}
 
 std::uint32_t Network::select_live_uplink(std::uint64_t hash, std::uint32_t leaf, NicId destination,

@@ -66,6 +66,10 @@ class Network {
                                           std::uint32_t label, std::uint32_t plane,
                                           std::uint32_t spine, std::uint32_t pod,
                                           Picoseconds time) const;
+  // Whether the port of `link` keeps a PortSeries. The deepest ports are known only at the end.
+  [[nodiscard]] bool is_watched(const Link& link) const {
+    return output.deepest_port_count != 0 || !watched_targets_.find_link_faults(link).empty();
+  }
 
   [[nodiscard]] bool is_traced(const transport::PacketHeader& header) const {
     return trace_.observer && std::minmax(header.source, header.destination) ==
@@ -111,6 +115,7 @@ class Network {
   const Picoseconds max_packet_duration;  // Of a full packet on the slowest tier.
   const HardwareDelays hardware;
   const EcnMarker ecn;
+  const OutputConfig output;
   FaultSchedule faults;
   InstructionSet instruction_set = detect_instruction_set();  // No effect on results.
 
@@ -124,6 +129,7 @@ class Network {
   bool sprays_cores_;
   std::array<TierTiming, 3> timings_;
   std::uint64_t seed_;
+  FaultSchedule watched_targets_;
   TraceOptions trace_;
   mutable std::mutex trace_mutex_;
 };

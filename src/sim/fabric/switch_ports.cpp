@@ -1,6 +1,7 @@
 #include "sim/fabric/switch_ports.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "sim/fabric/uniform_port.hpp"
@@ -81,7 +82,7 @@ template <typename FastPort>
       const GeneralPort::Context context = make_context(run, port_index, output);
       Buffer<Packet>& departures = run.workspace->departures;
       fast_port.set_peak_queue_size(counters_.peak_queue_size);
-      if (port_index == *faulty_port &&
+      if (port_index == *faulty_port && context.series == nullptr &&
           run.links->network->faults.preserves_timing(context.faults) &&
           run_fast_ports(fast_port, run, port_index + 1, departures).size() != run.lanes.size()) {
         run.workspace->general_port.apply_faults(context, departures);
@@ -168,11 +169,14 @@ void SwitchPorts::list_faulty_ports(std::span<const Lane> lanes, const LeafLinks
   workspace.faulty_ports.clear();
   workspace.background_loss = BackgroundLoss(links, workspace.plane_faults);
   const std::uint32_t background_index = workspace.background_loss.get_fault_index();
-  for (; workspace.plane_faults.size() > (background_index != kNoFault ? 1 : 0) && !lanes.empty();
+  for (; (!series_.empty() ||
+          workspace.plane_faults.size() > (background_index != kNoFault ? 1 : 0)) &&
+         !lanes.empty();
        lanes = lanes.subspan(2)) {
     const std::uint32_t port_index = lanes.front().index / 2;
     const Link link = links.get_link(hop_, plane_, port_index);
-    if (std::ranges::any_of(workspace.plane_faults, [&](std::uint32_t index) {
+    if (is_watched(port_index) ||
+        std::ranges::any_of(workspace.plane_faults, [&](std::uint32_t index) {
           return index != background_index &&
                  FaultSchedule::affects_link(links.network->faults.get_faults()[index], link);
         })) {
@@ -197,7 +201,8 @@ void SwitchPorts::list_faulty_ports(std::span<const Lane> lanes, const LeafLinks
           .port_index = port_index,
           .port = &ports_[port_index],
           .counters = &counters_,
-          .output = &output};
+          .output = &output,
+          .series = is_watched(port_index) ? &series_[port_index] : nullptr};
 }
 
 [[gnu::noinline]] void SwitchPorts::run_general_port(const Run& run,
@@ -240,6 +245,38 @@ void SwitchPorts::hold_packets(std::span<const Packet> arrivals) {
   if (!arrivals.empty()) {
     unsorted_.append(arrivals);
     next_event_time_ = Picoseconds{0};
+  }
+}
+
+void SwitchPorts::select_watched_ports(const LeafLinks& links) {
+  const Network& network = *links.network;
+  const auto watch_port = [&](std::uint32_t port_index) {
+    if (const Link link = links.get_link(hop_, plane_, port_index); network.is_watched(link)) {
+      series_.resize(ports_.size());
+      series_[port_index].link = link;
+    }
+  };
+  if (!network.output.watches_links()) {
+    return;
+  }
+  if (!is_nic_hop(hop_)) {
+    std::ranges::for_each(std::views::iota(0U, static_cast<std::uint32_t>(ports_.size())),
+                          watch_port);
+    return;
+  }
+  for (const NicId nic : network.topology.get_leaf_nics(links.leaf)) {
+    if (const NicLocation location = network.locate_nic(nic);
+        (location.plane_mask >> plane_ & 1) != 0) {
+      watch_port(location.port);
+    }
+  }
+}
+
+void SwitchPorts::take_series(std::vector<PortSeries>& series) {
+  for (PortSeries& port : std::exchange(series_, {})) {
+    if (!port.samples.empty()) {
+      series.push_back(std::move(port));
+    }
   }
 }
 

@@ -71,9 +71,14 @@ class SwitchPorts {
   }
   [[nodiscard]] PortCounters take_counters();
 
+  // Call once, before the first run.
+  void select_watched_ports(const LeafLinks& links);
+  // Moves the series of the watched ports that have had a packet to `series`, and ends the watch.
+  void take_series(std::vector<PortSeries>& series);
+
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_event_time_, counters_, ports_, held_, unsorted_);
+    archive(next_event_time_, counters_, ports_, held_, unsorted_, series_);
   }
 
  private:
@@ -103,6 +108,10 @@ class SwitchPorts {
   void run_general_port(const Run& run, const GeneralPort::Context& context);
   // Removes the packets that the background loss destroys from `output`, from `first_index` on.
   void apply_background_loss(const Run& run, Buffer<Packet>& output, std::size_t first_index) const;
+  [[nodiscard]] bool is_watched(std::uint32_t port_index) const {
+    return !series_.empty() && series_[port_index].link.hop == hop_;
+  }
+  // And the watched ones.
   void list_faulty_ports(std::span<const Lane> lanes, const LeafLinks& links,
                          PortWorkspace& workspace) const;
 
@@ -113,6 +122,9 @@ class SwitchPorts {
   CableDelays cables_;
   PortCounters counters_;
   std::vector<Port> ports_;
+  // By port. Empty if none is watched. The others keep the hop kNicToLeaf, which has no switch
+  // port.
+  std::vector<PortSeries> series_;
   HeldLanes held_;
   Buffer<Packet> unsorted_;
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "transport/congestion/dcqcn_rate.hpp"
+#include "transport/congestion/dctcp_window.hpp"
 #include "transport/congestion/grant_controller.hpp"
 #include "transport/congestion/host_window.hpp"
 #include "transport/congestion/nscc_window.hpp"
@@ -8,6 +10,7 @@
 namespace spray::transport {
 
 // Decides how fast each connection of one NIC sends. ControllerBase describes the interface.
-using CongestionController = PolicyVariant<GrantController, NsccController, HostController>;
+using CongestionController = PolicyVariant<GrantController, HostController, NsccController,
+                                           DcqcnController, DctcpController>;
 
 }  // namespace spray::transport

@@ -3,6 +3,7 @@
 #include "base/prefetch.hpp"
 #include "transport/congestion_feedback.hpp"
 #include "transport/nic_context.hpp"
+#include "transport/policy_registry.hpp"
 
 namespace spray::transport {
 
@@ -10,7 +11,7 @@ namespace spray::transport {
 // trivially copyable state of one connection. A controller hides the defaults that do not suit it,
 // and adds:
 //
-//   static bool is_selected(const Profile&);
+//   static constexpr std::string_view kName;  // Its value of `congestion_control`.
 //   SendLimit get_limit(const Profile&, index, in_flight_count, now) const;
 //   // Returns whether the connection may send much earlier than before.
 //   bool handle_feedback(NicContext&, index, const CongestionFeedback&, now);
@@ -19,11 +20,18 @@ namespace spray::transport {
 template <typename State>
 class ControllerBase {
  public:
+  static constexpr std::string_view kName = "adaptive";
+  // Profile::gains has their values.
+  static constexpr std::array<Gain, 0> kGains{};
   // See Profile::grants_rates.
   static constexpr bool kGrantsRates = false;
   // Whether the packets that the measured round trip holds beyond the nominal one are exempt from
   // Profile::max_window.
   static constexpr bool kAllowsForLongRtt = true;
+
+  static std::string_view get_selected_name(const TransportConfig& config) {
+    return list_congestion_controls()[static_cast<std::size_t>(config.congestion_control)];
+  }
 
   void reserve_connections(std::uint32_t count) { states_.reserve(count); }
   void add_connection(const Profile& profile) { states_.push_back(State(profile)); }

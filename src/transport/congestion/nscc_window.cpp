@@ -13,7 +13,8 @@ struct NsccWindow::Constants {
 
   explicit Constants(const Profile& profile)
       : round_trip(convert_to_float(profile.round_trip)),
-        target_delay(profile.has_trimming ? 0.75F * round_trip : round_trip),
+        target_delay(profile.gains[kTargetDelay] *
+                     (profile.has_trimming ? 0.75F * round_trip : round_trip)),
         rate_scale(profile.bandwidth_delay_product *
                    static_cast<float>(profile.config.mtu + kHeaderSize) / kReferenceBytes) {}
 
@@ -106,13 +107,16 @@ void NsccWindow::handle_arrivals(const Profile& profile, const Constants& consta
   uncongested_count_ =
       !feedback.is_marked && delay < kFastIncreaseDelay ? uncongested_count_ + count : 0;
   if (uncongested_count_ > size_) {
-    size_ += 0.25F * constants.rate_scale * count;
+    size_ += profile.gains[kFastIncrease] * constants.rate_scale * count;
   } else if (!feedback.is_marked) {
     pending_increase_ += constants.rate_scale * count *
-                         (delay < target ? 4 * (target - delay) / Constants::kReferenceDelay : 5);
+                         (delay < target ? profile.gains[kProportionalIncrease] * (target - delay) /
+                                               Constants::kReferenceDelay
+                                         : profile.gains[kFairIncrease]);
   } else if (delay >= target && average_delay_ > target &&
              now - last_decrease_time_ > profile.round_trip) {
-    size_ *= std::max(0.5F, 1 - 0.8F * (average_delay_ - target) / average_delay_);
+    size_ *=
+        std::max(0.5F, 1 - profile.gains[kDecrease] * (average_delay_ - target) / average_delay_);
     last_decrease_time_ = now;
   }
 

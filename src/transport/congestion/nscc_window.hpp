@@ -7,6 +7,15 @@ namespace spray::transport {
 // The baseline congestion control: Ultra Ethernet's NSCC, for one connection, in packets.
 class NsccWindow {
  public:
+  static constexpr std::array<Gain, 6> kGains{{
+      {"max_window", 1.5, 0.01, 100},
+      {"target_delay", 1, 0.01, 100},
+      {"fast_increase", 0.25, 0, 100},
+      {"proportional_increase", 4, 0, 1000},
+      {"fair_increase", 5, 0, 1000},
+      {"decrease", 0.8, 0, 10},
+  }};
+
   NsccWindow() = default;
   explicit NsccWindow(const Profile& profile) : size_(get_max_size(profile)) {}
 
@@ -23,9 +32,18 @@ class NsccWindow {
 
  private:
   struct Constants;
+  // In the order of kGains.
+  enum GainIndex : std::uint8_t {
+    kMaxWindow,
+    kTargetDelay,
+    kFastIncrease,
+    kProportionalIncrease,
+    kFairIncrease,
+    kDecrease
+  };
 
   static float get_max_size(const Profile& profile) {
-    return std::max(1.5F * profile.bandwidth_delay_product, 1.0F);
+    return std::max(profile.gains[kMaxWindow] * profile.bandwidth_delay_product, 1.0F);
   }
   // Returns true if the feedback is to be ignored.
   bool run_quick_adapt(const Profile& profile, const Constants& constants,
@@ -52,10 +70,8 @@ class NsccWindow {
 class NsccController : public WindowController<NsccWindow> {
  public:
   static constexpr bool kAllowsForLongRtt = false;
-
-  [[nodiscard]] static bool is_selected(const Profile& profile) {
-    return profile.is_fabric() && profile.config.congestion_control == CongestionControl::kNscc;
-  }
+  static constexpr std::string_view kName = "nscc";
+  static constexpr auto kGains = NsccWindow::kGains;
 
   // A window does not follow the queue, so its packets can wait behind those of all other senders.
   [[nodiscard]] CongestionStatus get_status(const Profile& profile, std::uint32_t index,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transport/path/baseline_policies.hpp"
+#include "transport/path/ecmp_policy.hpp"
 #include "transport/path/entropy_policy.hpp"
 #include "transport/path/reps_policy.hpp"
 #include "transport/path/source_route_policy.hpp"
@@ -10,6 +11,6 @@ namespace spray::transport {
 
 // Chooses the labels and planes of one NIC's data. PathPolicyBase describes the interface.
 using PathPolicy = PolicyVariant<SourceRoutePolicy, EntropyPolicy, HostPathPolicy, RepsPolicy,
-                                 ObliviousPolicy, SinglePathPolicy>;
+                                 ObliviousPolicy, SinglePathPolicy, EcmpPolicy>;
 
 }  // namespace spray::transport

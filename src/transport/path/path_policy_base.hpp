@@ -3,6 +3,7 @@
 #include "transport/arrival_offsets.hpp"
 #include "transport/congestion_feedback.hpp"
 #include "transport/path/path_health.hpp"
+#include "transport/policy_registry.hpp"
 #include "transport/recovery/sent_stripes.hpp"
 #include "transport/send_connection.hpp"
 
@@ -50,9 +51,15 @@ struct StripeLoss {
 // that do not suit it, and adds:
 //
 //   static constexpr PathTraits kTraits;
-//   static bool is_selected(const Profile&);
+//   static constexpr std::string_view kName;  // Its value of `path_selection`.
 class PathPolicyBase {
  public:
+  static constexpr std::string_view kName = "adaptive";
+
+  static std::string_view get_selected_name(const TransportConfig& config) {
+    return list_path_selections()[static_cast<std::size_t>(config.path_selection)];
+  }
+
   // Bytes of state for each connection, for the memory estimate.
   [[nodiscard]] static std::size_t get_connection_size(const Profile& /*profile*/) { return 0; }
   static void add_connection(NicContext& /*nic*/) {}

@@ -56,10 +56,7 @@ class LabelCache {
 class RepsPolicy : public PathPolicyBase {
  public:
   static constexpr PathTraits kTraits = {};
-
-  [[nodiscard]] static bool is_selected(const Profile& profile) {
-    return profile.config.path_selection == PathSelection::kReps;
-  }
+  static constexpr std::string_view kName = "reps";
 
   [[nodiscard]] static std::size_t get_connection_size(const Profile& /*profile*/) {
     return sizeof(LabelCache);
