@@ -308,15 +308,11 @@ std::optional<TimeoutResult> LossRecovery::begin_timeout(const Context& context,
     return TimeoutResult{};
   }
   const MemberMask placed = context.connection.writes.find_acknowledged_members(stripe.sequence);
-  // Parity has repaired the missing members. They need no retransmission, but are evidence.
+  // Parity has repaired the missing members. They are evidence once they have failed to turn up.
   if (stripe.parity_row_count != 0 && stripe.outstanding != 0 &&
       (stripe.outstanding & ~placed) == 0 &&
       (stripe.has_sibling || count_bits(stripe.planes) == 1) &&
       !load.has_overflow_evidence(stripe)) {
-    stripe.is_attributed = stripe.has_sibling;
-    if (stripe.is_attributed) {
-      attribute_losses(context, stripe, stripe.outstanding, load.congestion.may_overflow);
-    }
     suspect_members(context, stripe_id);
     return TimeoutResult{.lost = declare_lost(context, stripe_id), .is_route_loss = true};
   }
