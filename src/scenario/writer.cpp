@@ -118,7 +118,9 @@ void write_transport(TomlWriter& writer, const transport::TransportConfig& confi
   writer.write_enum("path_label", config.path_label);
   writer.write_enum("path_selection", config.path_selection);
   writer.write_enum("congestion_control", config.congestion_control);
-  writer.write_literal("tail_parity", config.tail_parity);
+  if (!config.tail_parity) {  // The default keeps the checksums of earlier releases' scenarios.
+    writer.write_literal("tail_parity", config.tail_parity);
+  }
   writer.write_literal("mtu", config.mtu);
   writer.write_duration("timeout", config.timeout);
   writer.write_literal("initial_sequence", config.initial_sequence);

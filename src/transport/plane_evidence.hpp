@@ -42,7 +42,7 @@ class PlaneEvidenceCounter {
   explicit PlaneEvidenceCounter(std::uint32_t plane_count) : planes_(plane_count) {}
 
   void count_sent_stripe(const PacketHeader& header) {
-    visit_planes(is_data_class(header) ? header.plane_mask : 0,
+    visit_planes(is_data_class(header) && !is_parity(header) ? header.plane_mask : 0,
                  [](PlaneEvidence& plane) { ++plane.sent_packets; });
   }
 
@@ -52,7 +52,7 @@ class PlaneEvidenceCounter {
   }
 
   void count_arrival(const PacketHeader& header, Member member) {
-    if (is_data_class(header)) {
+    if (is_data_class(header) && !is_parity(header)) {
       PlaneEvidence& plane = planes_.at(member.plane);
       ++plane.received_packets;
       plane.marked_packets += (member.marks & PacketMarks::kEcn) != 0 ? 1 : 0;

@@ -67,16 +67,13 @@ bool Sender::has_ended(const ParityBlock& block) const {
          compute_distance(block.end_sequence, connection.writes.get_acknowledged_sequence()) >= 0;
 }
 
-// Sends rows of a block whose packets are all sent. Requires that no data can be sent now. Data
-// that waits for oversubscribed uplinks goes first too.
+// Sends rows of a block. Requires that no data can be sent now, and that none is unsent.
 bool Sender::poll_parity(NicContext& nic, const PathHealth& health, Picoseconds now,
                          Stripe& stripe) {
   const Profile& profile = *nic.profile;
   std::erase_if(parity_blocks_, [&](const ParityBlock& block) { return has_ended(block); });
   const auto block = std::ranges::find_if(parity_blocks_, [&](const ParityBlock& other) {
-    const SendConnection& connection = connections_[other.connection_index];
-    return compute_distance(other.end_sequence, connection.writes.get_next_sequence()) >= 0 &&
-           !connection.awaits_route() && (!connection.is_uplink_paced || is_draining());
+    return !connections_[other.connection_index].awaits_route();
   });
   if (block == parity_blocks_.end()) {
     return false;

@@ -125,7 +125,7 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     next_send_time_ = std::min(
         {next_send_time_, fair_time, local_queue_.is_empty() ? kNever : now + profile.packet_time});
   }
-  return !parity_blocks_.empty() && poll_parity(nic, health, now, stripe);
+  return !parity_blocks_.empty() && is_draining() && poll_parity(nic, health, now, stripe);
 }
 
 void Sender::schedule_connection(std::uint32_t connection_index) {

@@ -30,6 +30,10 @@ def get_interval(event: Any) -> tuple[int, int]:
     return start_time, start_time + round(1000 * event["dur"])
 
 
+def count_payload_slices(names: Counter[str], fate: str) -> int:
+    return sum(names[f"{kind} ({fate})"] for kind in ("data", "repeat", "parity"))
+
+
 class TraceTestCase(CliTestCase):
     def setUp(self) -> None:
         super().setUp()
@@ -70,7 +74,7 @@ class TraceTest(TraceTestCase):
             names = Counter(event["name"] for event in self.record_events(*options))
 
             self.assertGreater(expected_count, 0)
-            self.assertEqual(names["data (lost)"] + names["repeat (lost)"], expected_count)
+            self.assertEqual(count_payload_slices(names, "lost"), expected_count)
             self.assertEqual(names["data lost at the host"], expected_count)
 
     def test_a_lost_header_is_not_lost_data(self) -> None:
@@ -84,8 +88,8 @@ class TraceTest(TraceTestCase):
 
             names = Counter(event["name"] for event in self.record_events(*options))
 
-            self.assertEqual(names["data (lost)"] + names["repeat (lost)"], counts["dropped_by_faults"])
-            self.assertEqual(names["data (trimmed)"] + names["repeat (trimmed)"], counts["trimmed"])
+            self.assertEqual(count_payload_slices(names, "lost"), counts["dropped_by_faults"])
+            self.assertEqual(count_payload_slices(names, "trimmed"), counts["trimmed"])
             self.assertIn(expected_mark, names)
 
     def test_slices_on_a_track_nest(self) -> None:
@@ -142,7 +146,7 @@ class TraceFateTest(TraceTestCase):
         names = Counter(event["name"] for event in self.record_events(*options))
 
         expected_count = self.read_summary("last")["packets"]["trimmed"]
-        self.assertEqual(names["data (trimmed)"] + names["repeat (trimmed)"], expected_count)
+        self.assertEqual(count_payload_slices(names, "trimmed"), expected_count)
 
     def test_each_mark_of_data_is_one_count_of_the_summary(self) -> None:
         faults = [
@@ -166,5 +170,5 @@ class TraceFateTest(TraceTestCase):
             self.assertEqual(loss_count + marks["data dropped"], counts["dropped"])
             self.assertGreater(marks["corrupt data lost"], 0)
             names = Counter(event["name"] for event in events)
-            self.assertEqual(names["data (lost)"] + names["repeat (lost)"], marks["data lost"])
+            self.assertEqual(count_payload_slices(names, "lost"), marks["data lost"])
             self.assertNotIn("data, joined in flight", names)
