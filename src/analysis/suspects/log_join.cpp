@@ -237,13 +237,15 @@ class PacketClassifier {
         (departure.time +
          departure.time_offsets.at(get_member_index(departure.planes, plane)) * offset_unit_)
             .count());
+    const auto switch_latency = static_cast<double>(scenario_.fabric.switch_latency.count());
+#pragma GCC unroll 6
     for (std::size_t hop = 0; hop < packet.links.size(); ++hop) {
-      if (packet.links.at(hop) != ComponentIndex::kNoSite) {
-        time += hop == 0 ? 0.0 : static_cast<double>(scenario_.fabric.switch_latency.count());
-        packet.entry_times.at(hop) = time;
-        double& link_delay = link_delays_[packet.links.at(hop)];
-        link_delay = link_delay < 0 ? compute_link_delay(packet.links.at(hop), plane) : link_delay;
-        const LinkRate rate = scenario_.fabric.get_rate(ComponentIndex::get_tier(hop));
+      if (const SiteId link = packet.links[hop]; link != ComponentIndex::kNoSite) {
+        time += hop == 0 ? 0.0 : switch_latency;
+        packet.entry_times[hop] = time;
+        double& link_delay = link_delays_[link];
+        link_delay = link_delay < 0 ? compute_link_delay(link, plane) : link_delay;
+        const LinkRate rate = rates_[static_cast<std::size_t>(ComponentIndex::get_tier(hop))];
         time += (hop == 0 ? 0.0 : get_serialization_time(rate, size)) + link_delay;
       }
     }
@@ -333,6 +335,9 @@ class PacketClassifier {
   fabric::HardwareDelays hardware_;
   MatchedStripes stripes_;
   double packet_time_;
+  std::array<LinkRate, 3> rates_{scenario_.fabric.link_rate,
+                                 scenario_.fabric.get_rate(LinkTier::kUplink),
+                                 scenario_.fabric.get_rate(LinkTier::kCore)};
   Picoseconds offset_unit_ = get_offset_unit(scenario_);
   double timing_error_ = 0.0;  // The most that unknown delays other than queues add.
   Picoseconds end_time_ = kNever;
