@@ -23,22 +23,46 @@ The 31 seeds of both sets and of 12000001-12000200 that confirmed a healthy row,
 | The search restarts from switches alone | Five lossy leaves read as 16 NICs | 3 of 31 |
 | The candidates for a larger fault are rivals too. Covering links that win by the margin replace their spine | Local traffic under lossy leaves | 2 of 31 |
 
-Seeds that were not tuned on:
+That version met the target on one new set, and missed it on the next. Each further set then showed two to four kinds of run, which led to these changes:
 
-| Seeds | Healthy | Part | Of rows | Lasting confirmed | Listed | Brief confirmed |
-| --- | ---: | ---: | ---: | ---: | ---: | ---: |
-| 13000001-13002000 | 2 | 12 | 3,773 | 87.3% | 98.1% | 83.8% |
+| Change | Kind of run |
+| --- | --- |
+| A component whose events are all on the routes of other faults, which have events elsewhere too, is no proof, whatever the rates | The peers of a delayed or flapping link |
+| Two suspects with the same rivals are replaced together | Two NICs for their two peers; both peers of one link |
+| Once a NIC or a host is confirmed, a pair of its kind costs less | A NIC between two lossy ones; a leaf for its two paused hosts |
+| A plane or leaf is compared with the few NICs that cover its events. A set of switches needs four events a plane | 23 losses on 5 NICs confirmed a leaf in 7 planes |
+| A further margin below ten events; lost headers beside trims are no proof below eight | Chance; a healthy incast with 4 KiB for headers |
 
-The cost is in brief faults (86.5 to 88.5% before), and in several delayed ports of one plane with entropy labels, which are now candidates.
+Each row is 2,000 seeds that its version was not tuned on:
+
+| Version | First seed | Healthy | Part | Of rows | Lasting confirmed | Listed | Brief confirmed |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Before | 11000001 | 28 | 49 | 3,758 | 84.8% | 95.4% | 86.5% |
+| The first table | 13000001 | 2 | 12 | 3,773 | 87.3% | 98.1% | 83.8% |
+| The same | 14000001 | 10 | 19 | 3,672 | 85.7% | 98.3% | 85.8% |
+| Other faults' routes, covers of planes | 16000001 | 11 | 38 | 3,777 | 86.8% | 98.2% | 84.4% |
+| Covers of leaves, pairs of NICs | 18000001 | 5 | 18 | 3,492 | 82.9% | 97.9% | 79.6% |
+| Final | 22000001 | 5 | 27 | 3,878 | 85.4% | 97.6% | 88.0% |
+| Final | 23000001 | 3 | 4 | 3,695 | 88.0% | 98.4% | 87.0% |
+
+Together the final version has 8 healthy rows in 7,573, or 0.106%: at the target, not below it. Of the 51 seeds that any earlier version got wrong, 9 still are.
+
+The recall came back by recording which rule had left each true fault a candidate. Of 1,323 lasting faults, the joint replacement had cost 32 while a spine could be the rival, and then none;
+the spines' covers 25, and 11 without sets of spines; the small covers 17, and none with a prior on their size; the pooled test 19, and 7 without links that affect all their packets. About 100 are ties from the start, such as those of two leaves.
 
 ## Wrong guesses
 
 - **The dead spine was a tie that only the prior decides.** In most such runs a few packets between the two working links had arrived. The model cut the outage into intervals around them,
   at 12 nats each, against 12 for each of ten links.
 - **Weighing logged events 16 times is enough for sampled runs.** One NIC had 4,442 reports against its link's 243 logged losses.
+- **One set of 2,000 seeds measures 0.1%.** One run can have seven wrong rows, and the same version gave 2 and 10.
+- **A larger margin is the cheap remedy.** On 16000001, a margin of 7 for 4 removed 2 of 11 rows and 1.1% of the recall; 13 removed 5, and 5.4%.
 
 ## Still wrong
 
 - With entropy labels, a dead link on every leaf of a plane cannot be told from a spine.
-- Two losses on one NIC, of a leaf that loses 0.03%. A margin of 4 allows that in about 2% of such ties.
-- The far end of a faulty link's routes in a sampled run: both wrong rows of the new seeds.
+- Among many lossy NICs, a healthy one between them: four of the five rows of 22000001 are in that family.
+- The far end of a faulty link's routes in a sampled run.
+
+The rules added about 600 lines to a model that was already over its budget. Several of them say the same thing, that an explanation which covers the same events is a rival,
+and one search for such covers with a prior on common failures should replace them.

@@ -67,6 +67,10 @@ struct FabricConfig {
   [[nodiscard]] double get_uplink_capacity() const {
     return spine_count * get_relative_rate(LinkTier::kUplink);
   }
+  // Of one pod's core links in one plane, likewise.
+  [[nodiscard]] double get_core_capacity() const {
+    return spine_count * core_count * get_relative_rate(LinkTier::kCore);
+  }
   [[nodiscard]] bool has_oversubscribed_leaves() const {
     return get_uplink_capacity() < nics_per_leaf;
   }

@@ -5,13 +5,12 @@
 namespace spray {
 
 Topology::Topology(const FabricConfig& config)
-    : config_(config), locations_(config.get_nic_count()) {
+    : config_(config), pod_nic_count_(config.get_nic_count() / config.pod_count), locations_(config.get_nic_count()) {
   const bool is_one_plane = config.nic_ports == NicPorts::kOnePlane;
   const auto all_planes = static_cast<PlaneMask>((std::uint64_t{1} << config.plane_count) - 1);
   std::vector<std::uint32_t> attached_counts(config.plane_count);
   const std::uint32_t pod_host_count = config.host_count / config.pod_count;
-  const std::uint32_t pod_nic_count = pod_host_count * config.nics_per_host;
-  for (std::uint32_t rank = 0; rank < pod_nic_count; ++rank) {
+  for (std::uint32_t rank = 0; rank < pod_nic_count_; ++rank) {
     const NicId nic = config.cabling == Cabling::kRailOptimized
                           ? (rank % pod_host_count) * config.nics_per_host + rank / pod_host_count
                           : rank;
@@ -28,8 +27,8 @@ Topology::Topology(const FabricConfig& config)
   pod_leaf_count_ = (max_count + config.nics_per_leaf - 1) / config.nics_per_leaf;
   leaf_nics_.resize(std::size_t{pod_leaf_count_} * config.pod_count);
   for (NicId nic = 0; nic < config.get_nic_count(); ++nic) {
-    if (nic >= pod_nic_count) {
-      locations_[nic] = locations_[nic - pod_nic_count];
+    if (nic >= pod_nic_count_) {
+      locations_[nic] = locations_[nic - pod_nic_count_];
       locations_[nic].leaf += pod_leaf_count_;
     }
     std::vector<NicId>& nics = leaf_nics_[locations_[nic].leaf];

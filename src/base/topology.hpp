@@ -40,6 +40,7 @@ class Topology {
   }
 
   [[nodiscard]] std::uint32_t get_pod_leaf_count() const { return pod_leaf_count_; }
+  [[nodiscard]] std::uint32_t get_pod_nic_count() const { return pod_nic_count_; }
   [[nodiscard]] std::uint32_t get_pod(std::uint32_t leaf) const { return leaf / pod_leaf_count_; }
   [[nodiscard]] Distance get_leaf_distance(std::uint32_t first, std::uint32_t second) const {
     if (first == second) {
@@ -62,8 +63,11 @@ class Topology {
            config_.core_count;
   }
   [[nodiscard]] std::uint32_t get_core_port(const CoreLink& link) const {
-    const std::uint32_t slot = link.spine - get_first_owned_spine(get_core_owner(link.spine));
-    return (slot * config_.pod_count + link.pod) * config_.core_count + link.core;
+    return get_core_port(get_first_owned_spine(get_core_owner(link.spine)), link);
+  }
+  // `first_spine` is the lowest spine index of the link's owner.
+  [[nodiscard]] std::uint32_t get_core_port(std::uint32_t first_spine, const CoreLink& link) const {
+    return ((link.spine - first_spine) * config_.pod_count + link.pod) * config_.core_count + link.core;
   }
   [[nodiscard]] CoreLink get_core_link(std::uint32_t leaf, std::uint32_t port) const {
     const std::uint32_t bundle = port / config_.core_count;
@@ -79,6 +83,7 @@ class Topology {
   }
 
   FabricConfig config_;
+  std::uint32_t pod_nic_count_;
   std::uint32_t pod_leaf_count_ = 0;
   std::vector<NicLocation> locations_;
   std::vector<std::vector<NicId>> leaf_nics_;

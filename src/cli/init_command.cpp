@@ -24,6 +24,7 @@ hosts = 16
 #spines = 32                      # Per plane. Fewer than nics_per_leaf: oversubscribed.
 #link_rate = "100Gbps"
 #link_delay = "1us"
+#pods = 1                         # Each is such a Clos. Several need `cores`.
 #port_buffer = "128KiB"
 #trimming = true                  # With false, a full buffer drops the packet.
 

@@ -255,8 +255,11 @@ PromiseResult judge_failover(const RunSummary& summary) {
   if (failures.empty()) {
     return result;
   }
-  if (summary.scenario.fabric.has_pods()) {
-    result.evidence = "No write failed. The recovery is not judged in a fabric with several pods.";
+  if (!metrics::has_known_capacity(summary.scenario.fabric) ||
+      std::ranges::any_of(summary.scenario.faults, &Fault::is_in_core_tier)) {
+    result.evidence =
+        "No write failed. The recovery is not judged with oversubscribed cores, a fault of a core "
+        "or its links, or a round trip between pods of over 50 us.";
     return result;
   }
   const FailureTests& worst =

@@ -78,6 +78,17 @@ class PodsTest(CliTestCase):
         self.assertTrue(all(int(row["src"]) // 8 == int(row["dst"]) // 8 for row in rows))
         self.assertEqual(summary["tiers"]["core"]["peak_queue_bytes"], 0)
 
+    def test_failover_is_judged_only_where_the_cores_are_no_bottleneck(self) -> None:
+        traffic = '[[traffic]]\npattern = "permutation"\nsize = "12MB"\n'
+        fault = '[[fault]]\ntarget = "spine"\nkind = "down"\nat = "100us"\nsilent = true\n'
+        for assignment, verdict in (
+            ("fabric.cores=2", "held"),
+            ("fabric.cores=1", "not_tested"),
+            ("fault.0.target=core", "not_tested"),
+        ):
+            summary = self.run_job(FABRIC + traffic + fault, f"--set={assignment}")
+            self.assertEqual(summary["promises"][2]["verdict"], verdict, assignment)
+
     def test_suspects_name_a_lossy_core_link_and_the_spine_of_one_pod(self) -> None:
         faults = """[[fault]]
 target = "core-link"

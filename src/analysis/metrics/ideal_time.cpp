@@ -203,8 +203,7 @@ class LeafCalculator {
 
   // Sets the blocks' `fabric_demands` to those of the core links of `pod`.
   void list_pod_demands(std::uint32_t pod) {
-    const FabricConfig& fabric = context_.scenario->fabric;
-    const std::uint32_t nic_count = fabric.get_nic_count() / fabric.pod_count;
+    const std::uint32_t nic_count = context_.topology->get_pod_nic_count();
     std::vector<PlannedWrite> writes;
     for (NicId nic = pod * nic_count; nic < (pod + 1) * nic_count; ++nic) {
       for (const workload::TrafficPlan::Segment& segment : context_.plan->get_segments(nic)) {

@@ -1,6 +1,7 @@
 #include "analysis/verdicts/failure_period.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace spray::metrics {
@@ -15,6 +16,17 @@ bool is_judged_failure(const Fault& fault, const FabricConfig& fabric) {
                             fault.target == FaultTarget::kSpine || fault.is_in_core_tier();
   return (fabric.nic_ports == NicPorts::kAllPlanes && fabric.plane_count > 1) ||
          (is_in_fabric && fabric.spine_count > 1);
+}
+
+bool has_known_capacity(const FabricConfig& fabric) {
+  constexpr int kRoundTripCount = 4;
+  const double port_count = static_cast<double>(fabric.get_nic_count()) / fabric.pod_count /
+                            (fabric.nic_ports == NicPorts::kOnePlane ? fabric.plane_count : 1);
+  const double uplink_capacity =
+      std::ceil(port_count / fabric.nics_per_leaf) * fabric.get_uplink_capacity();
+  return !fabric.has_pods() ||
+         (fabric.get_core_capacity() >= uplink_capacity &&
+          kRoundTripCount * fabric.get_unloaded_round_trip() <= kMaxRecoveryTime);
 }
 
 bool covers_traffic(const Fault& fault, const Topology& topology, const workload::TrafficPlan& plan,
@@ -70,8 +82,10 @@ bool has_complete_records(const workload::TrafficPlan& plan) {
 std::vector<FailurePeriod> list_failure_periods(const FaultList& faults,
                                                 const FabricConfig& fabric) {
   std::vector<FailurePeriod> periods;
-  // The surviving capacity does not know the core links.
-  for (auto fault = faults.begin(); fault != faults.end() && !fabric.has_pods();) {
+  if (!has_known_capacity(fabric) || std::ranges::any_of(faults, &Fault::is_in_core_tier)) {
+    return periods;
+  }
+  for (auto fault = faults.begin(); fault != faults.end();) {
     FailurePeriod period{{}, {}, (*fault)->start, kNever};
     for (; fault != faults.end() && (*fault)->start == period.start; ++fault) {
       period.faults.push_back(*fault);

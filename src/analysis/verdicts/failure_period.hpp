@@ -16,6 +16,11 @@ inline constexpr std::int64_t kWindowSlotCount = 20;
 // Whether `fault` is a `down` or `flap` fault after which every connection keeps a path.
 bool is_judged_failure(const Fault& fault, const FabricConfig& fabric);
 
+// Whether the NICs' ports and the leaves' links alone decide what survives within kMaxRecoveryTime:
+// no core link is a bottleneck, and that time is several round trips. Otherwise, and beside a fault
+// of the core tier, there is no FailurePeriod.
+bool has_known_capacity(const FabricConfig& fabric);
+
 // Whether `fault` covers a path of any write of `step` whose planned start is before `max_start`.
 bool covers_traffic(const Fault& fault, const Topology& topology, const workload::TrafficPlan& plan,
                     std::uint32_t step, Picoseconds max_start = kNever);

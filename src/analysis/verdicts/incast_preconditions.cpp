@@ -121,8 +121,7 @@ class ObstacleFinder {
     // A cut that is narrower than the receiver's port delays the incast itself.
     const auto add_cut_load = [&](ResourceKind kind, std::uint32_t index, Distance distance) {
       const bool is_pod = distance == Distance::kFabric;
-      const double capacity = is_pod ? fabric.get_relative_rate(LinkTier::kCore) *
-                                           fabric.spine_count * fabric.core_count
+      const double capacity = is_pod ? fabric.get_core_capacity()
                                      : fabric.get_uplink_capacity();
       const std::uint32_t leaf_count = is_pod ? topology.get_pod_leaf_count() : 1;
       double size = 0.0;

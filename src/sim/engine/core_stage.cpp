@@ -10,10 +10,10 @@ using fabric::PacketFlags;
 
 void route_to_cores(std::span<Packet> packets, fabric::LeafLinks& links) {
   const fabric::Network& network = *links.network;
-  const std::uint32_t pod = network.topology.get_pod(links.leaf);
+  const std::uint32_t nic_count = network.topology.get_pod_nic_count();
+  const NicId first_nic = network.topology.get_pod(links.leaf) * nic_count;
   for (Packet& packet : packets) {
-    const NicId destination = links.get_header(packet).destination;
-    if (network.topology.get_pod(network.locate_nic(destination).leaf) == pod) {
+    if (links.get_header(packet).destination - first_nic < nic_count) {
       continue;
     }
     // With entropy labels the members of a stripe have different spines.
@@ -35,6 +35,9 @@ CoreStage::CoreStage(fabric::LeafLinks& links, Picoseconds window_duration)
   tiers_[1].horizon_offset = tiers_[0].horizon_offset +
                              std::min(network.get_hop_delay(Hop::kSpineToCore), window_duration);
   if (network.topology.count_core_ports(links.leaf) != 0) {
+    for (std::uint32_t port = 0; port < network.topology.count_core_ports(links.leaf); ++port) {
+      core_links_.push_back(network.topology.get_core_link(links.leaf, port));
+    }
     arrivals_.resize(network.config.plane_count);
     for (std::uint32_t plane = 0; plane < network.config.plane_count; ++plane) {
       tiers_[0]
@@ -59,7 +62,7 @@ void CoreStage::take_arrivals(fabric::PlaneBuffers& spine_arrivals) {
 
 void CoreStage::select_spine_port(Packet& packet, Picoseconds window_start) const {
   const fabric::Network& network = *links_->network;
-  SPRAY_CHECK(network.topology.get_core_owner(packet.port) == links_->leaf);
+  SPRAY_CHECK(packet.port >= core_links_.front().spine && packet.port <= core_links_.back().spine);
   packet.flags ^= PacketFlags::kTransit;
   const transport::PacketHeader& header = links_->get_header(packet);
   std::uint32_t label = header.label;
@@ -70,22 +73,18 @@ void CoreStage::select_spine_port(Packet& packet, Picoseconds window_start) cons
       packet.flags ^= PacketFlags::kHasAttachment;
     }
   }
-  const std::uint32_t pod = network.topology.get_pod(network.locate_nic(header.source).leaf);
+  const std::uint32_t pod = header.source / network.topology.get_pod_nic_count();
   const std::uint32_t core = network.select_core(header, label, packet.plane, packet.port, pod,
                                                  fabric::get_key_time(packet.key, window_start));
   packet.port =
-      static_cast<std::uint16_t>(network.topology.get_core_port({packet.port, pod, core}));
-}
-
-std::uint32_t CoreStage::get_destination_leaf(const Packet& packet) const {
-  return links_->network->locate_nic(links_->get_header(packet).destination).leaf;
+      static_cast<std::uint16_t>(network.topology.get_core_port(core_links_.front().spine, {packet.port, pod, core}));
 }
 
 void CoreStage::select_core_port(Packet& packet) const {
   const Topology& topology = links_->network->topology;
-  CoreLink link = topology.get_core_link(links_->leaf, packet.port);
-  link.pod = topology.get_pod(get_destination_leaf(packet));
-  packet.port = static_cast<std::uint16_t>(topology.get_core_port(link));
+  CoreLink link = core_links_[packet.port];
+  link.pod = links_->get_header(packet).destination / topology.get_pod_nic_count();
+  packet.port = static_cast<std::uint16_t>(topology.get_core_port(core_links_.front().spine, link));
 }
 
 void CoreStage::release_packet(Packet packet, fabric::Stage stage, Workspace& workspace) {
@@ -130,8 +129,8 @@ void CoreStage::run_window(Picoseconds start_time, Workspace& workspace) {
   }
   for (Packet& packet : workspace.core_departures) {
     packet.port =
-        static_cast<std::uint16_t>(network.topology.get_core_link(links_->leaf, packet.port).spine);
-    links_->stripes.set_target(packet.stripe, get_destination_leaf(packet));
+        static_cast<std::uint16_t>(core_links_[packet.port].spine);
+    links_->stripes.set_target(packet.stripe, network.locate_nic(links_->get_header(packet).destination).leaf);
   }
   workspace.batch_builder.add_packets(workspace.core_departures, links_->stripes);
 }

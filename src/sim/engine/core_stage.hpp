@@ -52,7 +52,6 @@ class CoreStage {
     std::vector<fabric::SwitchPorts> ports{};  // By plane; empty if the leaf index owns no link.
   };
 
-  [[nodiscard]] std::uint32_t get_destination_leaf(const fabric::Packet& packet) const;
   // Replaces the spine index of `packet` by the port on which it leaves that spine.
   void select_spine_port(fabric::Packet& packet, Picoseconds window_start) const;
   // Replaces the port on which `packet` left its spine by that of its core.
@@ -60,6 +59,7 @@ class CoreStage {
 
   fabric::LeafLinks* links_;
   Picoseconds window_duration_;
+  std::vector<CoreLink> core_links_;  // By port.
   std::vector<fabric::Buffer<fabric::Packet>> arrivals_;  // By plane, until the next window.
   std::array<Tier, 2> tiers_;                             // The spines' ports, and the cores'.
 };

@@ -45,7 +45,7 @@ Network::Network(const Scenario& scenario, const Topology& fabric_topology,
       has_sequential_nics_(config.nic_ports == NicPorts::kAllPlanes &&
                            config.cabling == Cabling::kSequential &&
                            (!config.has_pods() ||
-                            config.get_nic_count() / config.pod_count % config.nics_per_leaf == 0)),
+                            topology.get_pod_nic_count() % config.nics_per_leaf == 0)),
       sprays_cores_(!has_entropy_labels &&
                     scenario.transport.path_selection != transport::PathSelection::kSinglePath),
       timings_{make_timing(scenario, LinkTier::kNic), make_timing(scenario, LinkTier::kUplink),
