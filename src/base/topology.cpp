@@ -5,7 +5,9 @@
 namespace spray {
 
 Topology::Topology(const FabricConfig& config)
-    : config_(config), pod_nic_count_(config.get_nic_count() / config.pod_count), locations_(config.get_nic_count()) {
+    : config_(config),
+      pod_nic_count_(config.get_nic_count() / config.pod_count),
+      locations_(config.get_nic_count()) {
   const bool is_one_plane = config.nic_ports == NicPorts::kOnePlane;
   const auto all_planes = static_cast<PlaneMask>((std::uint64_t{1} << config.plane_count) - 1);
   std::vector<std::uint32_t> attached_counts(config.plane_count);

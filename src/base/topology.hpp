@@ -67,7 +67,8 @@ class Topology {
   }
   // `first_spine` is the lowest spine index of the link's owner.
   [[nodiscard]] std::uint32_t get_core_port(std::uint32_t first_spine, const CoreLink& link) const {
-    return ((link.spine - first_spine) * config_.pod_count + link.pod) * config_.core_count + link.core;
+    return ((link.spine - first_spine) * config_.pod_count + link.pod) * config_.core_count +
+           link.core;
   }
   [[nodiscard]] CoreLink get_core_link(std::uint32_t leaf, std::uint32_t port) const {
     const std::uint32_t bundle = port / config_.core_count;

@@ -75,6 +75,36 @@ bool has_small_cover(const ObservationTable& table, const Hypothesis& hypothesis
              compute_log(static_cast<double>(links.size()));
 }
 
+using LinkPair = std::pair<SiteId, SiteId>;
+struct PairCounts {
+  double events = 0.0;
+  double unaffected = 0.0;
+};
+
+// By the two of the ascending `links` that a route crosses, during the largest of `hypotheses`.
+std::map<LinkPair, PairCounts> count_pairs(const ObservationTable& table,
+                                           std::span<const Hypothesis> hypotheses,
+                                           std::span<const SiteId> links) {
+  const ComponentIndex& components = table.get_components();
+  const Hypothesis& hypothesis = get_largest_hypothesis(hypotheses);
+  const auto get_pair = [&](const Route& route) -> LinkPair {
+    ComponentIndex::RouteLinks own_links = components.list_links(route);
+    std::ranges::partition(own_links,
+                           [&](SiteId link) { return std::ranges::binary_search(links, link); });
+    return std::minmax(own_links[0], own_links[1]);
+  };
+  std::map<LinkPair, PairCounts> pairs;
+  for (const EventId id : list_events(hypotheses)) {
+    ++pairs[get_pair(table.get_events()[id].route)].events;
+  }
+  for (const Route& route : table.list_unaffected_routes(
+           hypothesis.population, hypothesis.intervals.front().begin + table.get_flight_time(),
+           hypothesis.intervals.back().end - table.get_flight_time())) {
+    ++pairs[get_pair(route)].unaffected;
+  }
+  return pairs;
+}
+
 }  // namespace
 
 std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
@@ -89,27 +119,8 @@ std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
       components.spans_planes(component)) {
     return std::nullopt;
   }
-  using LinkPair = std::pair<SiteId, SiteId>;
   std::vector<SiteId> links = components.list_inner_links(components.get_site(component));
-  const auto get_pair = [&](const Route& route) -> LinkPair {
-    ComponentIndex::RouteLinks own_links = components.list_links(route);
-    std::ranges::partition(own_links,
-                           [&](SiteId link) { return std::ranges::binary_search(links, link); });
-    return std::minmax(own_links[0], own_links[1]);
-  };
-  struct PairCounts {
-    double events = 0.0;
-    double unaffected = 0.0;
-  };
-  std::map<LinkPair, PairCounts> pairs;
-  for (const EventId id : list_events(hypotheses)) {
-    ++pairs[get_pair(table.get_events()[id].route)].events;
-  }
-  for (const Route& route : table.list_unaffected_routes(
-           hypothesis.population, hypothesis.intervals.front().begin + table.get_flight_time(),
-           hypothesis.intervals.back().end - table.get_flight_time())) {
-    ++pairs[get_pair(route)].unaffected;
-  }
+  const std::map<LinkPair, PairCounts> pairs = count_pairs(table, hypotheses, links);
   std::set<LinkPair> affected_pairs;
   std::map<SiteId, double> link_counts;  // Of the unaffected packets of the other pairs.
   for (const auto& [pair, counts] : pairs) {

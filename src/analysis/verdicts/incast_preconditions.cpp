@@ -80,38 +80,43 @@ class ObstacleFinder {
                incast_->start_time;
   }
 
+  // The wire bytes that `nic` adds to a resource of `kind` until `end_time`, on routes of at least
+  // `min_distance`.
+  [[nodiscard]] double sum_sizes(ResourceKind kind, NicId nic, Picoseconds end_time,
+                                 Distance min_distance = Distance::kLeaf,
+                                 bool includes_incast = false) const {
+    const Topology& topology = *context_.topology;
+    const workload::TrafficPlan& plan = *context_.plan;
+    const NicId receiver = block_->receiver;
+    const bool is_outgoing = kind == ResourceKind::kNicOutbound ||
+                             kind == ResourceKind::kLeafUplinks ||
+                             kind == ResourceKind::kPodUplinks;
+    double size = 0.0;
+    const std::uint32_t count =
+        is_outgoing ? plan.get_outgoing_count(nic) : plan.get_incoming_count(nic);
+    for (std::uint32_t index = 0; index < count; ++index) {
+      const workload::PlannedWrite write = is_outgoing
+                                               ? plan.get_outgoing_write(chunk_->step, nic, index)
+                                               : plan.get_incoming_write(chunk_->step, nic, index);
+      const bool has_precedence =
+          kind == ResourceKind::kNicInbound &&
+          plan.get_config(write.traffic_block).priority == transport::Priority::kHigh &&
+          block_->priority != transport::Priority::kHigh;
+      if ((write.destination != receiver || has_precedence || includes_incast) &&
+          can_be_open(write, end_time) &&
+          topology.get_distance(write.source, write.destination) >= min_distance) {
+        size += static_cast<double>(get_wire_size(write.size, context_.scenario->transport.mtu));
+      }
+    }
+    return size;
+  }
+
   // The longest time that a resource on the incast's paths needs for the writes that the
   // fair-share time omits: those to other NICs, and those of a higher priority.
   [[nodiscard]] IdealBound compute_max_load(Picoseconds end_time) const {
     const Topology& topology = *context_.topology;
-    const workload::TrafficPlan& plan = *context_.plan;
     const FabricConfig& fabric = topology.get_config();
     const NicId receiver = block_->receiver;
-    const auto sum_sizes = [&](ResourceKind kind, NicId nic,
-                               Distance min_distance = Distance::kLeaf,
-                               bool includes_incast = false) {
-      const bool is_outgoing = kind == ResourceKind::kNicOutbound ||
-                               kind == ResourceKind::kLeafUplinks ||
-                               kind == ResourceKind::kPodUplinks;
-      double size = 0.0;
-      const std::uint32_t count =
-          is_outgoing ? plan.get_outgoing_count(nic) : plan.get_incoming_count(nic);
-      for (std::uint32_t index = 0; index < count; ++index) {
-        const workload::PlannedWrite write =
-            is_outgoing ? plan.get_outgoing_write(chunk_->step, nic, index)
-                        : plan.get_incoming_write(chunk_->step, nic, index);
-        const bool has_precedence =
-            kind == ResourceKind::kNicInbound &&
-            plan.get_config(write.traffic_block).priority == transport::Priority::kHigh &&
-            block_->priority != transport::Priority::kHigh;
-        if ((write.destination != receiver || has_precedence || includes_incast) &&
-            can_be_open(write, end_time) &&
-            topology.get_distance(write.source, write.destination) >= min_distance) {
-          size += static_cast<double>(get_wire_size(write.size, context_.scenario->transport.mtu));
-        }
-      }
-      return size;
-    };
     IdealBound max_load;
     const PlaneMask planes = topology.get_location(receiver).plane_mask;
     const double port_rate = std::popcount(planes) * fabric.link_rate.get_bytes_per_picosecond();
@@ -121,29 +126,30 @@ class ObstacleFinder {
     // A cut that is narrower than the receiver's port delays the incast itself.
     const auto add_cut_load = [&](ResourceKind kind, std::uint32_t index, Distance distance) {
       const bool is_pod = distance == Distance::kFabric;
-      const double capacity = is_pod ? fabric.get_core_capacity()
-                                     : fabric.get_uplink_capacity();
+      const double capacity = is_pod ? fabric.get_core_capacity() : fabric.get_uplink_capacity();
       const std::uint32_t leaf_count = is_pod ? topology.get_pod_leaf_count() : 1;
       double size = 0.0;
       for (std::uint32_t leaf = index * leaf_count; leaf < (index + 1) * leaf_count; ++leaf) {
         for (const NicId nic : topology.get_leaf_nics(leaf)) {
           if (topology.get_location(nic).plane_mask == planes) {
-            size += sum_sizes(kind, nic, distance, capacity < 1);
+            size += sum_sizes(kind, nic, end_time, distance, capacity < 1);
           }
         }
       }
       add_load(kind, index, size / capacity);
     };
 
-    add_load(ResourceKind::kNicInbound, receiver, sum_sizes(ResourceKind::kNicInbound, receiver));
+    add_load(ResourceKind::kNicInbound, receiver,
+             sum_sizes(ResourceKind::kNicInbound, receiver, end_time));
     std::set<std::uint32_t> leaves;
     for (const NicId sender : senders_) {
-      add_load(ResourceKind::kNicOutbound, sender, sum_sizes(ResourceKind::kNicOutbound, sender));
+      add_load(ResourceKind::kNicOutbound, sender,
+               sum_sizes(ResourceKind::kNicOutbound, sender, end_time));
       leaves.insert(topology.get_location(sender).leaf);
     }
-    leaves.erase(topology.get_location(receiver).leaf);
-    // With a link for each NIC, a leaf's links limit no NIC.
     const std::uint32_t receiver_leaf = topology.get_location(receiver).leaf;
+    leaves.erase(receiver_leaf);
+    // With a link for each NIC, a leaf's links limit no NIC.
     if (fabric.has_oversubscribed_leaves() && !leaves.empty()) {
       add_cut_load(ResourceKind::kLeafDownlinks, receiver_leaf, Distance::kPod);
       for (const std::uint32_t leaf : leaves) {

@@ -76,8 +76,8 @@ void CoreStage::select_spine_port(Packet& packet, Picoseconds window_start) cons
   const std::uint32_t pod = header.source / network.topology.get_pod_nic_count();
   const std::uint32_t core = network.select_core(header, label, packet.plane, packet.port, pod,
                                                  fabric::get_key_time(packet.key, window_start));
-  packet.port =
-      static_cast<std::uint16_t>(network.topology.get_core_port(core_links_.front().spine, {packet.port, pod, core}));
+  packet.port = static_cast<std::uint16_t>(
+      network.topology.get_core_port(core_links_.front().spine, {packet.port, pod, core}));
 }
 
 void CoreStage::select_core_port(Packet& packet) const {
@@ -128,9 +128,9 @@ void CoreStage::run_window(Picoseconds start_time, Workspace& workspace) {
               workspace.core_departures);
   }
   for (Packet& packet : workspace.core_departures) {
-    packet.port =
-        static_cast<std::uint16_t>(core_links_[packet.port].spine);
-    links_->stripes.set_target(packet.stripe, network.locate_nic(links_->get_header(packet).destination).leaf);
+    packet.port = static_cast<std::uint16_t>(core_links_[packet.port].spine);
+    links_->stripes.set_target(packet.stripe,
+                               network.locate_nic(links_->get_header(packet).destination).leaf);
   }
   workspace.batch_builder.add_packets(workspace.core_departures, links_->stripes);
 }

@@ -59,7 +59,7 @@ class CoreStage {
 
   fabric::LeafLinks* links_;
   Picoseconds window_duration_;
-  std::vector<CoreLink> core_links_;  // By port.
+  std::vector<CoreLink> core_links_;                      // By port.
   std::vector<fabric::Buffer<fabric::Packet>> arrivals_;  // By plane, until the next window.
   std::array<Tier, 2> tiers_;                             // The spines' ports, and the cores'.
 };

@@ -42,10 +42,9 @@ Network::Network(const Scenario& scenario, const Topology& fabric_topology,
       ecn(config, mtu + kHeaderSize, scenario.seed),
       output(scenario.output),
       faults(fabric_topology, scenario.faults, scenario.seed),
-      has_sequential_nics_(config.nic_ports == NicPorts::kAllPlanes &&
-                           config.cabling == Cabling::kSequential &&
-                           (!config.has_pods() ||
-                            topology.get_pod_nic_count() % config.nics_per_leaf == 0)),
+      has_sequential_nics_(
+          config.nic_ports == NicPorts::kAllPlanes && config.cabling == Cabling::kSequential &&
+          (!config.has_pods() || topology.get_pod_nic_count() % config.nics_per_leaf == 0)),
       sprays_cores_(!has_entropy_labels &&
                     scenario.transport.path_selection != transport::PathSelection::kSinglePath),
       timings_{make_timing(scenario, LinkTier::kNic), make_timing(scenario, LinkTier::kUplink),
