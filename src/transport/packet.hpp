@@ -132,7 +132,8 @@ struct AckFields {
   // With PathTraits::has_member_labels no link is retired, and `links` holds ArrivalOffsets.
   PathAdvertisement advertisement;
 
-  // The time from this ACK's arrival to the retransmission of `trimmed`.
+  // The time from this ACK's arrival to the retransmission of `trimmed`. If that is empty, the time
+  // that the FinishEstimator had left.
   void set_slot_delay(Picoseconds delay) {
     sender_count =
         kHasSlot |

@@ -523,6 +523,10 @@ void Receiver::send_ack(NicContext& nic, const PathHealth& health, const Pending
   // Slots assume that the ports are otherwise idle.
   if (ack.slot_packet_size != 0 && !senders_.has_long_write()) [[unlikely]] {
     reserve_retransmission_slot(nic, ack, header.ack, now);
+  } else if (connection.end_sequence - header.sequence - 1 < FinishEstimator::kMaxPacketCount &&
+             ack.trimmed == 0 && senders_.has_many_senders(*nic.profile) &&
+             nic.profile->orders_exchanges()) [[unlikely]] {
+    report_finish_time(nic, header.ack, now);
   }
   insert_arrival_offsets(*nic.profile, header, std::bit_cast<ArrivalOffsets>(ack.arrival_offsets));
   header.ack.advertisement.retired_planes |=
@@ -538,6 +542,24 @@ void Receiver::reserve_retransmission_slot(const NicContext& nic, const PendingA
     const bool is_same_leaf = profile.get_location(ack.source).leaf == nic.location.leaf;
     fields.set_slot_delay(*delay + profile.round_trip - profile.get_base_round_trip(is_same_leaf));
   }
+}
+
+void Receiver::report_finish_time(const NicContext& nic, AckFields& fields, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const auto measure_backlog = [&] {
+    float packet_count = 0;
+    connections_.visit_values([&](const Connection& connection) {
+      if (connection.sender.share.is_active) {
+        packet_count += static_cast<float>(connection.end_sequence - connection.placed.cumulative -
+                                           connection.placed.count_later_members());
+      }
+    });
+    return convert_to_duration(
+        std::min(packet_count / (senders_.get_capacity_share(nic) * profile.packet_rate),
+                 convert_to_float(profile.config.timeout)));
+  };
+  fields.set_slot_delay(
+      finish_estimator_.estimate_remaining_time(2 * profile.round_trip, measure_backlog, now));
 }
 
 // Each of many senders has its next ACK many round trips later. Until then it would send into a

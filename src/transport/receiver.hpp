@@ -4,6 +4,7 @@
 
 #include "base/flat_map.hpp"
 #include "transport/ack_coalescer.hpp"
+#include "transport/congestion/finish_estimator.hpp"
 #include "transport/congestion/rate_granter.hpp"
 #include "transport/congestion/retransmission_slots.hpp"
 #include "transport/parity/parity_decoder.hpp"
@@ -123,7 +124,7 @@ class Receiver {
             announced_digest_, is_announcing_to_all_, announcement_slot_, next_announcement_time_,
             reduced_senders_, port_weights_);
     archive(rejections_, started_writes_, boot_count_, slots_, retransmission_slots_,
-            silent_planes_, high_priority_time_, parity_);
+ finish_estimator_,            silent_planes_, high_priority_time_, parity_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
   }
@@ -207,6 +208,8 @@ class Receiver {
                          std::uint32_t marked_count, Picoseconds now);
   [[gnu::noinline]] void reserve_retransmission_slot(const NicContext& nic, const PendingAck& ack,
                                                      AckFields& fields, Picoseconds now);
+  [[gnu::noinline]] void report_finish_time(const NicContext& nic, AckFields& fields,
+                                            Picoseconds now);
   void send_ack(NicContext& nic, const PathHealth& health, const PendingAck& ack,
                 std::uint32_t member_count, Picoseconds now);
   [[gnu::noinline]] void queue_announcement(NicContext& nic, const PathHealth& health,
@@ -226,6 +229,7 @@ class Receiver {
   RateGranter senders_;
   SlotArbiter slots_;
   RetransmissionSlots retransmission_slots_;
+  FinishEstimator finish_estimator_;
   Picoseconds next_expiry_time_{0};
   Picoseconds high_priority_time_{0};  // Of the latest packet with that priority.
   std::uint32_t next_ack_plane_ = 0;

@@ -131,13 +131,10 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
       .sender_count = ack.sender_count,
       .grant_divisor = ack.share_divisor,
       .trim_share = decode_share(ack.trim_share)};
-  // A connection with new data left has a grant that paces both.
-  if (const std::optional<Picoseconds> delay = ack.get_slot_delay();
-      delay && profile.grants_rates && !connection.writes.has_unsent_packets()) [[unlikely]] {
-    recovery_.set_slot_time(stripe_id, now + *delay);
-    scheduler_.shorten_wait(stripe.connection_index, now + *delay);
-  }
   handle_congestion(nic, stripe.connection_index, feedback, now);
+  if (ack.get_slot_delay() && profile.grants_rates) [[unlikely]] {
+    handle_receiver_time(profile, stripe_id, ack, convert_to_duration(result.min_rtt), now);
+  }
   if (connection.is_uplink_paced) {
     balance_uplinks(nic, health, stripe, header, {arrived, trimmed, corrupt},
                     feedback.queueing_delay);
@@ -154,6 +151,30 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
     detector_.visit([&](auto& detector) {
       return detector.handle_partial_ack(recovery_, context, ack, result, is_draining());
     });
+  }
+}
+
+// `ack` has a retransmission slot if it reports a trim, and otherwise its receiver's finish time.
+void Sender::handle_receiver_time(const Profile& profile, std::uint32_t stripe_id,
+                                  const AckFields& ack, Picoseconds min_rtt, Picoseconds now) {
+  const std::uint32_t index = recovery_.get_stripes()[stripe_id].connection_index;
+  const SendConnection& connection = connections_[index];
+  const Picoseconds time = now + *ack.get_slot_delay();
+  // A connection with new data left has a grant that paces its retransmissions too.
+  if (ack.trimmed != 0 && !connection.writes.has_unsent_packets()) {
+    recovery_.set_slot_time(stripe_id, time);
+    scheduler_.shorten_wait(index, time);
+  } else if (ack.trimmed == 0 && connection.writes.has_unsent_packets() &&
+             !connection.flight.has_lost_packets()) {
+    const float backlog = scheduler_.get_backlog(index);
+    congestion_.get<GrantController>().get_state(index).schedule_turn(
+        profile,
+        {.backlog = backlog,
+         .other_backlog = static_cast<float>(scheduler_.get_backlog_sum()) - backlog,
+         .turn_size = train_.get_length(now) * profile.stripe_size,
+         .time_left = time - now,
+         .min_rtt = min_rtt},
+        now);
   }
 }
 

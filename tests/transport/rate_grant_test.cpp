@@ -6,6 +6,8 @@
 namespace spray::transport {
 namespace {
 
+using namespace std::chrono_literals;
+
 class RateGrantTest : public testing::Test {
  protected:
   struct Traffic {
@@ -56,6 +58,27 @@ class RateGrantTest : public testing::Test {
 TEST_F(RateGrantTest, LimitedFlowsTakeWhatOthersLeaveAndReturnIt) {
   EXPECT_NEAR(run_controller(20, {.limited_share = 0.25F, .other_load = 0.25F}), 3, 0.03);
   EXPECT_NEAR(run_controller(30, {.limited_share = 0.25F, .other_load = 0.75F}), 1, 0.03);
+}
+
+TEST_F(RateGrantTest, LastTurnsOfSendersWithCreditFillTheReceiversRemainingTime) {
+  // A turn of 8 packets takes 166.4 us at this grant, and the 4 that are left half of that.
+  const auto schedule_turn = [&](Picoseconds earlier_wait, Picoseconds time_left,
+                                 float other_backlog) {
+    pacer_ = GrantPacer();
+    grant_rate(500);
+    send_stripe(1ms);
+    send_stripe(earlier_wait);
+    pacer_.schedule_turn(profile_, {4 * 4160, other_backlog, 8, time_left, {}}, now_);
+    const SendLimit limit = pacer_.get_limit(profile_, 0, now_);
+    return limit.packet_count == 8 ? limit.time - now_ + profile_.round_trip : kNever;
+  };
+  EXPECT_LT(std::chrono::abs(schedule_turn(1ms, 249'600ns, 0) - 166'400ns), 1us);
+  EXPECT_LT(std::chrono::abs(schedule_turn(1ms, 166'400ns, 0) - 124'800ns), 1us);
+  EXPECT_LT(std::chrono::abs(schedule_turn(1ms, 83'200ns, 0) - 83'200ns), 1us);
+  // No schedule: without credit, beside a longer write, and at a NIC that is busy until then.
+  EXPECT_EQ(schedule_turn(0us, 166'400ns, 0), kNever);
+  EXPECT_EQ(schedule_turn(1ms, 1ms, 0), kNever);
+  EXPECT_EQ(schedule_turn(1ms, 166'400ns, 12e6F), kNever);
 }
 
 TEST_F(RateGrantTest, IdleCapacityRaisesNoGrantThatIsUnused) {

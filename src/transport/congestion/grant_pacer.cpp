@@ -1,5 +1,7 @@
 #include "transport/congestion/grant_pacer.hpp"
 
+#include <cmath>
+
 namespace spray::transport {
 namespace {
 
@@ -34,6 +36,9 @@ SendLimit GrantPacer::get_limit(const Profile& profile, std::uint32_t in_flight_
   if (static_cast<float>(in_flight_count) >= profile.max_window) {
     return {};
   }
+  if (is_scheduled_ != 0) [[unlikely]] {
+    return {profile.stripe_size, next_send_time_};
+  }
   // A connection that has waited for its turn has earned a longer stripe.
   const Picoseconds wait = select_max_time(now - next_send_time_, Picoseconds{0});
   const float packet_count = kMaxStripeInterval * convert_to_float(profile.round_trip + wait) *
@@ -45,6 +50,8 @@ SendLimit GrantPacer::get_limit(const Profile& profile, std::uint32_t in_flight_
 
 GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmission& transmission,
                                            Picoseconds now) {
+  const bool was_scheduled = is_scheduled_ != 0;
+  is_scheduled_ = has_credit_ = 0;
   if (divisor_bits_ == 0) {
     next_send_time_ = now - profile.round_trip;
     return {};
@@ -57,7 +64,8 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
       static_cast<float>(transmission.turn_stripe_count * profile.stripe_size) * packet_time -
           kMaxStripeInterval * round_trip);
   const float wait = convert_to_float(now - next_send_time_);
-  const float credit = std::min(convert_wait_to_credit(wait, round_trip), max_credit);
+  const float credit = was_scheduled ? max_credit : std::min(convert_wait_to_credit(wait, round_trip), max_credit);
+  has_credit_ = 2 * credit >= max_credit;
   float debt = transmission.wire_size * byte_time - credit;
   // A short remainder does not wait as long as a whole stripe.
   const float remaining_time =
@@ -75,14 +83,14 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
                              static_cast<float>(transmission.turn_stripe_count * kMaxStripeSize)) *
                                     packet_time <
                                 3 * round_trip;
-  return {.is_limited = 2 * credit < max_credit, .is_finishing = is_finishing};
+  return {.is_limited = has_credit_ == 0, .is_finishing = is_finishing};
 }
 
 bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feedback,
                                  Picoseconds now) {
   const Profile& profile = *nic.profile;
   if (feedback.trim_share >= kOverloadTrimShare) [[unlikely]] {
-    overload_tick_ = (convert_to_tick(now) + 1) & ((std::uint64_t{1} << 48) - 1);
+    overload_tick_ = (convert_to_tick(now) + 1) & ((std::uint64_t{1} << 46) - 1);
   }
   if (feedback.sender_count == 0) {
     // Timers find silent drops. Senders that overflowed a queue together would repeat together.
@@ -95,6 +103,11 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
   const float earlier_divisor = get_divisor();
 
   divisor_bits_ = feedback.grant_divisor.bits;
+  if (is_scheduled_ != 0) [[unlikely]] {
+    // A retransmission does not wait for the turn.
+    next_send_time_ = feedback.dropped_count != 0 ? now : next_send_time_;
+    return feedback.dropped_count != 0;
+  }
   const float ratio = get_divisor() / earlier_divisor;
   const bool exceeds_grant = static_cast<float>(feedback.in_flight_count) >
                              static_cast<float>(profile.stripe_size) + 3 * get_size(profile);
@@ -128,6 +141,35 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
   }
   next_send_time_ = now + convert_to_wait(profile, wait);
   return 8 * ratio < 7;
+}
+
+void GrantPacer::schedule_turn(const Profile& profile, const Remainder& remainder,
+                               Picoseconds now) {
+  if (has_credit_ == 0 || is_scheduled_ != 0) {
+    return;
+  }
+  const float byte_time = get_divisor() / profile.byte_rate;
+  const auto packet_size = static_cast<float>(profile.config.mtu + kHeaderSize);
+  const float turn_time = static_cast<float>(remainder.turn_size) * packet_size * byte_time;
+  const float backlog_time = remainder.backlog * byte_time;
+  // The estimate counts each sender's last packet as a full one.
+  const float time_left = convert_to_float(remainder.time_left) + backlog_time -
+                          std::ceil(remainder.backlog / packet_size) * packet_size * byte_time;
+  // The senders' last turns keep their order, and fill the receiver's last `backlog_time`. The
+  // earlier a sender is in that order, the more time is left now.
+  const float later_share = std::clamp((time_left - backlog_time) / turn_time, 0.0F, 1.0F);
+  const float delay = backlog_time > turn_time ? time_left * turn_time / backlog_time
+                                               : time_left - later_share * backlog_time;
+  // The receiver's queue covers the errors of that schedule.
+  const float wait =
+      std::min(delay, turn_time) -
+      convert_to_float(remainder.min_rtt + std::min(profile.drain_time, profile.round_trip));
+  // A receiver with more time left has longer writes too. A busy NIC keeps the order of its turns.
+  if (time_left < backlog_time + 2 * turn_time &&
+      wait * profile.byte_rate > remainder.other_backlog) {
+    is_scheduled_ = 1;
+    next_send_time_ = now + convert_to_wait(profile, wait);
+  }
 }
 
 // The next stripe, of at most `max_count` packets of `packet_size` wire bytes, waits for a random

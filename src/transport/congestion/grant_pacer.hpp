@@ -25,6 +25,17 @@ class GrantPacer {
   // Returns whether the connection may send much earlier than before.
   bool handle_feedback(NicContext& nic, const CongestionFeedback& feedback, Picoseconds now);
 
+  struct Remainder {
+    float backlog;            // Wire bytes of the connection that were never sent.
+    float other_backlog;      // Those of the NIC's other connections.
+    std::uint32_t turn_size;  // In packets.
+    Picoseconds time_left;    // By the receiver's FinishEstimator, as of its ACK.
+    Picoseconds min_rtt;
+  };
+  // A sender whose NIC is the bottleneck has credit for a whole turn. Once their other writes end,
+  // all senders of a late receiver would use it at once. Such a turn waits instead.
+  void schedule_turn(const Profile& profile, const Remainder& remainder, Picoseconds now);
+
   [[nodiscard]] CompactNumber get_grant_divisor() const {
     return {static_cast<std::uint16_t>(divisor_bits_)};
   }
@@ -50,8 +61,9 @@ class GrantPacer {
   [[nodiscard]] float get_divisor() const { return get_grant_divisor().decode(); }
 
   Picoseconds next_send_time_{0};
-  std::uint64_t overload_tick_ : 48 = 0;  // Follows the latest report of an overload.
-
+  std::uint64_t overload_tick_ : 46 = 0;  // Follows the latest report of an overload.
+  std::uint64_t has_credit_ : 1 = 0;  // The grant did not limit the latest stripe.
+  std::uint64_t is_scheduled_ : 1 = 0;  // It waits for schedule_turn's time, with its whole credit.
   std::uint64_t divisor_bits_ : 16 = 0;  // A CompactNumber: the line rate over the grant.
 };
 
