@@ -99,6 +99,11 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
     train_length = config.train_length != 0 ? config.train_length : safe_length;
   }
 
+  constexpr std::uint32_t kMaxWeighedRouteCount = 64;
+  weighs_spines = paths.retires_links && !paces_uplinks && label_count > 1 &&
+                  label_count <= kMaxPlaneCount &&
+                  port_count * label_count <= kMaxWeighedRouteCount;
+
   single_label_interval = std::max(64 * packet_time, round_trip / 2);
 }
 
@@ -161,6 +166,7 @@ void Profile::derive_common_constants() {
   sequence_range = std::bit_ceil(static_cast<std::uint32_t>(
       std::clamp(count_sent_packets((has_trimming ? 2 : 4) * loss_deadline + round_trip),
                  kMinSequenceRange, kMaxSequenceRange)));
+  max_sequence_range = is_fabric() ? static_cast<std::uint32_t>(kMaxSequenceRange) : sequence_range;
 
   bandwidth_delay_product = count_sent_packets(round_trip);
   packet_rate = count_sent_packets(Picoseconds{1});

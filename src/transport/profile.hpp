@@ -85,6 +85,7 @@ struct Profile {
   bool grants_rates = false;   // The CongestionController has receivers pace their senders.
   bool paces_uplinks = false;  // It does, and the leaves are oversubscribed.
   bool sends_parity = false;
+  bool weighs_spines = false;  // Source routes are so few that SpineWeights pays.
 
   Picoseconds packet_time{};       // Serialization of a full data packet.
   Picoseconds header_time{};       // Serialization of a control packet.
@@ -102,7 +103,8 @@ struct Profile {
   Picoseconds max_backoff = kNever;   // Between two probes or queries, whatever the timeout.
   std::int64_t stall_timeout_count = 2;    // Timeouts without progress that fail a connection.
   std::uint32_t arrival_offset_shift = 0;  // The longest ACK delay fits in ArrivalOffsets.
-  std::uint32_t sequence_range = 0;  // Unacknowledged packets of a connection; a power of two.
+  std::uint32_t sequence_range = 0;      // Unacknowledged packets of a connection; a power of two.
+  std::uint32_t max_sequence_range = 0;  // The same if its round trip is far above the nominal one.
 
   // Congestion control.
   GainValues gains{};                       // Of the CongestionController.

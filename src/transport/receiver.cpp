@@ -281,7 +281,7 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   const std::int32_t incarnation_distance =
       compute_distance(connection->incarnation, header.incarnation);
   if (incarnation_distance < 0 ||
-      unacknowledged_count + kMaxStripeSize > nic.profile->sequence_range) {
+      unacknowledged_count + kMaxStripeSize > nic.profile->max_sequence_range) {
     return nullptr;
   }
   if (incarnation_distance > 0) {
@@ -614,7 +614,8 @@ void Receiver::send_announcement(NicContext& nic, const PathHealth& health, NicI
   ack.source = source;
   ack.connection_slot = kNoIndex;
   ack.incarnation = connection.incarnation;
-  ack.sequence = connection.placed.cumulative - nic.profile->sequence_range;  // Of no open stripe.
+  ack.sequence =
+      connection.placed.cumulative - nic.profile->max_sequence_range;  // Of no open stripe.
   ack.label = route.label;
   ack.open_time = now;
   ack.return_planes = route.planes;

@@ -40,7 +40,8 @@ using RepairHandler =
 // acknowledges.
 class Receiver {
  public:
-  explicit Receiver(const Profile& profile) : tracker_(profile.sequence_range) {}
+  explicit Receiver(const Profile& profile)
+      : tracker_(profile.sequence_range, profile.max_sequence_range) {}
 
   [[nodiscard]] std::uint32_t get_boot_count() const { return boot_count_; }
   void set_boot_count(std::uint32_t boot_count) { boot_count_ = boot_count; }
@@ -124,7 +125,7 @@ class Receiver {
             announced_digest_, is_announcing_to_all_, announcement_slot_, next_announcement_time_,
             reduced_senders_, port_weights_);
     archive(rejections_, started_writes_, boot_count_, slots_, retransmission_slots_,
- finish_estimator_,            silent_planes_, high_priority_time_, parity_);
+            finish_estimator_, silent_planes_, high_priority_time_, parity_);
     has_rejections_ = !rejections_.is_empty();
     recent_region_.reset();
   }

@@ -201,7 +201,7 @@ class Sender {
       return controller.get_window_size(profile, connection_index);
     });
   }
-  [[nodiscard]] std::uint32_t count_window_packets(const NicContext& nic, const PathHealth& health,
+  [[nodiscard]] std::uint32_t count_excess_packets(const NicContext& nic, const PathHealth& health,
                                                    const SendConnection& connection) const;
   [[nodiscard]] Picoseconds begin_port_wait(const NicContext& nic, SendConnection& connection,
                                             PlaneMask usable_planes, Picoseconds now) const;

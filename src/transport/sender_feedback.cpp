@@ -72,7 +72,7 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
     recovery_.resolve_train(connection, *stripe);
     handle_stripe_ack(nic, health, stripe_id, header, now - stall_time, now);
   } else {
-    if (ack.stripe_sequence == header.sequence - nic.profile->sequence_range) {
+    if (ack.stripe_sequence == header.sequence - nic.profile->max_sequence_range) {
       handle_announcement(nic, index, ack, now);
     } else if (connection.awaits_first_ack && !was_idle) {
       apply_late_grant(nic, index, ack, now);

@@ -10,10 +10,10 @@ float compute_wire_size(const PacketHeader& header, std::uint32_t mtu) {
 }
 
 // The consecutive packets that `connection` can send next. `lost_stripe` is null for new data.
-std::uint32_t count_next_packets(const Profile& profile, const SendConnection& connection,
-                                 const WritePool& writes, const SentStripe* lost_stripe) {
+std::uint32_t count_next_packets(const SendConnection& connection, const WritePool& writes,
+                                 const SentStripe* lost_stripe, std::uint32_t sequence_range) {
   if (lost_stripe == nullptr) {
-    return connection.writes.count_sendable_packets(writes, profile.sequence_range);
+    return connection.writes.count_sendable_packets(writes, sequence_range);
   }
   return static_cast<std::uint32_t>(
       std::countr_one(std::uint32_t{lost_stripe->lost} >> find_lowest_bit(lost_stripe->lost)));
@@ -41,22 +41,24 @@ PlaneMask take_planes(SendConnection& connection, PlaneMask planes, std::uint32_
 
 }  // namespace
 
-// Profile::max_window allows for the nominal round trip. The packets that a longer measured one
-// holds do not count against it.
-std::uint32_t Sender::count_window_packets(const NicContext& nic, const PathHealth& health,
+// The Profile's window and sequence range allow for the nominal round trip. Returns the packets
+// that a longer measured one holds beyond that, or 0 while it has no loss and neither limit is
+// near.
+std::uint32_t Sender::count_excess_packets(const NicContext& nic, const PathHealth& health,
                                            const SendConnection& connection) const {
   const Profile& profile = *nic.profile;
-  const std::uint32_t count = connection.count_window_packets();
-  if (static_cast<float>(count) < profile.max_window ||
+  const std::uint32_t count = connection.writes.count_unacknowledged_packets();
+  if ((static_cast<float>(count) < profile.max_window && 2 * count < profile.sequence_range &&
+       !connection.flight.has_lost_packets()) ||
       !congestion_.visit([]<typename Controller>(const Controller&) {
         return Controller::kAllowsForLongRtt;
       })) [[likely]] {
-    return count;
+    return 0;
   }
   const float excess_rtt =
       health.get_min_rtt(nic, connection.paths) - convert_to_float(profile.round_trip);
-  return count - static_cast<std::uint32_t>(
-                     std::clamp(excess_rtt * profile.packet_rate, 0.0F, static_cast<float>(count)));
+  return static_cast<std::uint32_t>(std::clamp(excess_rtt * profile.packet_rate, 0.0F,
+                                               static_cast<float>(profile.max_sequence_range)));
 }
 
 // No ready port reaches the peer of `connection`. Returns the time until its next attempt.
@@ -260,12 +262,23 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   SentStripe* lost_stripe =
       connection.flight.has_lost_packets() ? recovery_.find_lost_stripe(connection) : nullptr;
 
-  SendLimit limit = get_limit(profile, connection_index,
-                              count_window_packets(nic, health, connection), opportunity.now);
+  const std::uint32_t excess_count = count_excess_packets(nic, health, connection);
+  SendLimit limit = get_limit(
+      profile, connection_index,
+      std::max(connection.count_window_packets(), excess_count) - excess_count, opportunity.now);
+  // A loss and the loss of its retransmission each take another round trip.
+  const std::uint32_t sequence_range =
+      std::min(profile.sequence_range + 3 * excess_count, profile.max_sequence_range);
   apply_slot(lost_stripe, limit);
+  // The timers did not know the round trip when they expired, and the ACK can still come.
+  if (excess_count > profile.sequence_range / 4 && follows_fault(lost_stripe)) [[unlikely]] {
+    limit.time =
+        std::max(limit.time, lost_stripe->send_time + profile.loss_deadline +
+                                 convert_to_duration(health.get_min_rtt(nic, connection.paths)));
+  }
   const bool is_paced = connection.is_uplink_paced;
-  const std::uint32_t max_count =
-      std::min(count_next_packets(profile, connection, writes_, lost_stripe), limit.packet_count);
+  const std::uint32_t max_count = std::min(
+      count_next_packets(connection, writes_, lost_stripe, sequence_range), limit.packet_count);
   if (max_count == 0 || connection.awaits_route() ||
       (lost_stripe == nullptr && must_hold_new_data(profile, connection_index))) {
     return Turn::kBlocked;
@@ -385,9 +398,10 @@ std::uint32_t Sender::count_train_stripes(const Profile& profile, const SendConn
   }
   const bool has_short_packet =
       write.size != std::uint64_t{write.packet_count} * profile.config.mtu;
-  const std::uint32_t packet_count = std::min(
-      connection.writes.count_current_packets(writes_) - (has_short_packet ? 1 : 0),
-      profile.sequence_range - kMaxStripeSize - connection.writes.count_unacknowledged_packets());
+  const std::uint32_t packet_count =
+      std::min(connection.writes.count_current_packets(writes_) - (has_short_packet ? 1 : 0),
+               profile.max_sequence_range - kMaxStripeSize -
+                   connection.writes.count_unacknowledged_packets());
   const std::uint32_t train_length = train_.get_length(opportunity.now);
   std::uint32_t count = train_length;
   while (count > 1 &&

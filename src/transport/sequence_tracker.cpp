@@ -6,7 +6,7 @@ namespace spray::transport {
 
 bool SequenceTracker::contains_range(const SequenceSet& set, std::uint32_t first,
                                      std::uint32_t end) const {
-  if (std::cmp_greater(compute_distance(set.cumulative, end), sequence_range_)) {
+  if (std::cmp_greater(compute_distance(set.cumulative, end), ranges_[1])) {
     return false;
   }
   std::uint32_t sequence = compute_distance(first, set.cumulative) > 0 ? set.cumulative : first;
@@ -45,20 +45,36 @@ void SequenceTracker::insert_prefix(SequenceSet& set, std::uint32_t end_sequence
 
 void SequenceTracker::reset(SequenceSet& set, std::uint32_t cumulative) {
   if (set.bitmap_index != kNoIndex) {
-    std::fill_n(words_.begin() + set.bitmap_index, sequence_range_ / kWordBits, 0);
-    free_bitmaps_.push_back(set.bitmap_index);
+    std::fill_n(words_.begin() + set.bitmap_index / 2, get_range(set) / kWordBits, 0);
+    free_bitmaps_[set.bitmap_index % 2].push_back(set.bitmap_index);
   }
   set = {.cumulative = cumulative};
 }
 
-void SequenceTracker::borrow_bitmap(SequenceSet& set) {
-  if (free_bitmaps_.empty()) {
-    free_bitmaps_.push_back(static_cast<std::uint32_t>(words_.size()));
-    words_.resize(words_.size() + sequence_range_ / kWordBits);
+std::uint32_t SequenceTracker::allocate_bitmap(std::uint32_t size_class) {
+  FlatArray<std::uint32_t>& free_bitmaps = free_bitmaps_[size_class];
+  if (free_bitmaps.empty()) {
+    free_bitmaps.push_back(2 * static_cast<std::uint32_t>(words_.size()) + size_class);
+    words_.resize(words_.size() + ranges_[size_class] / kWordBits);
   }
-  set.bitmap_index = free_bitmaps_.back();
-  free_bitmaps_.pop_back();
+  const std::uint32_t bitmap_index = free_bitmaps.back();
+  free_bitmaps.pop_back();
+  return bitmap_index;
+}
 
+void SequenceTracker::enlarge_bitmap(SequenceSet& set) {
+  SequenceSet earlier = set;
+  set.bitmap_index = allocate_bitmap(1);
+  for (std::uint32_t offset = 0; offset < ranges_[0]; ++offset) {
+    const std::uint32_t sequence = set.cumulative + offset;
+    words_[get_word_index(set, sequence)] |= std::uint64_t{contains(earlier, sequence)}
+                                             << (sequence % kWordBits);
+  }
+  reset(earlier, 0);
+}
+
+void SequenceTracker::borrow_bitmap(SequenceSet& set) {
+  set.bitmap_index = allocate_bitmap(0);
   const std::uint32_t shift = set.cumulative % kWordBits;
   words_[get_word_index(set, set.cumulative)] = set.bits << shift;
   if (shift != 0) {
@@ -71,6 +87,9 @@ void SequenceTracker::insert_in_bitmap(SequenceSet& set, std::uint32_t sequence)
   if (set.bitmap_index == kNoIndex) {
     borrow_bitmap(set);
   }
+  if (sequence - set.cumulative >= get_range(set)) {
+    enlarge_bitmap(set);
+  }
   words_[get_word_index(set, sequence)] |= std::uint64_t{1} << (sequence % kWordBits);
   ++set.bits;
   while (contains(set, set.cumulative)) {
@@ -79,7 +98,8 @@ void SequenceTracker::insert_in_bitmap(SequenceSet& set, std::uint32_t sequence)
     --set.bits;
   }
   if (set.bits == 0) {
-    free_bitmaps_.push_back(std::exchange(set.bitmap_index, kNoIndex));
+    free_bitmaps_[set.bitmap_index % 2].push_back(set.bitmap_index);
+    set.bitmap_index = kNoIndex;
   }
 }
 

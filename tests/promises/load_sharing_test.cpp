@@ -56,6 +56,33 @@ TEST(LoadSharingTest, NicsShareOversubscribedLinksByBacklog) {
   EXPECT_LE(measure_completions(text, {"traffic.0.skew=0.3"}).second, 535us * 1.08);
 }
 
+// Each of the four flows leaves its leaf, and one of the four uplinks is slow.
+TEST(LoadSharingTest, SlowUplinkCarriesItsShare) {
+  const std::string_view text = R"(
+    fabric = { hosts = 2, nics_per_host = 4, planes = 1, nics_per_leaf = 4, port_buffer = "256KiB" }
+    traffic = [{ pattern = "ring", size = "8MiB" }]
+    [[fault]]
+    target = "fabric-link"
+    leaf = 0
+    spine = 0
+    kind = "degrade"
+    rate = "50Gbps")";
+  EXPECT_LE(measure_completions(text, {}).second, (4 * kLineTime * 4 / 3.5 + 10us) * 1.07);
+  EXPECT_LE(measure_completions(text, {"fault.0.rate=25Gbps"}).second,
+            (4 * kLineTime * 4 / 3.25 + 10us) * 1.07);
+}
+
+// The round trip of 510 us holds three times the nominal sequence range. The first one has only the
+// nominal window.
+TEST(LoadSharingTest, LongPathRunsAtTheLineRateOnceItIsMeasured) {
+  const std::string_view text = R"(
+    fabric = { hosts = 2, nics_per_host = 1, nics_per_leaf = 1, spines = 4 }
+    traffic = [{ pattern = "incast", senders = 1, size = "256MiB" }]
+    fault = [{ target = "fabric-link", leaf = 1, count = 32, kind = "delay", extra_delay = "250us" }])";
+  EXPECT_LE(measure_completions(text, {}).second, 16 * kLineTime * 1.02 + 2 * 510us);
+  EXPECT_LE(measure_repeat_share(text), 0.003);
+}
+
 TEST(LoadSharingTest, IncastIntoABusyLeafDoesNotStarveItsLocalSenders) {
   const std::string_view text = R"(
     seed = 5

@@ -35,6 +35,26 @@ TEST(SequenceTrackerTest, AgreesWithASetAcrossWraparound) {
   EXPECT_LE(tracker.get_memory_size(), kRange / 8 + sizeof(std::uint32_t));
 }
 
+TEST(SequenceTrackerTest, MovesASetToALargerBitmapAndReusesBoth) {
+  SequenceTracker tracker(128, 1024);
+  SequenceSet set = {.cumulative = 0xffff'ff90};
+  for (int round = 0; round < 3; ++round) {
+    const std::uint32_t first = set.cumulative;
+    tracker.insert(set, first + 100);
+    EXPECT_FALSE(tracker.contains(set, first + 100 + 128));
+    tracker.insert(set, first + 1000);
+    for (std::uint32_t offset = 0; offset < 1000; ++offset) {
+      ASSERT_EQ(tracker.contains(set, first + offset), offset == 100);
+      if (offset != 100) {
+        tracker.insert(set, first + offset);
+      }
+    }
+    EXPECT_EQ(set.cumulative, first + 1001);
+    EXPECT_EQ(set.bitmap_index, kNoIndex);
+  }
+  EXPECT_LE(tracker.get_memory_size(), 2 * (128 + 1024) / 8);
+}
+
 TEST(SequenceTrackerTest, InsertsAPrefixBeyondTheRange) {
   SequenceTracker tracker(128);
   SequenceSet set;

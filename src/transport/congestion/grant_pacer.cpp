@@ -64,7 +64,8 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
       static_cast<float>(transmission.turn_stripe_count * profile.stripe_size) * packet_time -
           kMaxStripeInterval * round_trip);
   const float wait = convert_to_float(now - next_send_time_);
-  const float credit = was_scheduled ? max_credit : std::min(convert_wait_to_credit(wait, round_trip), max_credit);
+  const float credit =
+      was_scheduled ? max_credit : std::min(convert_wait_to_credit(wait, round_trip), max_credit);
   has_credit_ = 2 * credit >= max_credit;
   float debt = transmission.wire_size * byte_time - credit;
   // A short remainder does not wait as long as a whole stripe.

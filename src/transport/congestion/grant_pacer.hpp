@@ -62,7 +62,7 @@ class GrantPacer {
 
   Picoseconds next_send_time_{0};
   std::uint64_t overload_tick_ : 46 = 0;  // Follows the latest report of an overload.
-  std::uint64_t has_credit_ : 1 = 0;  // The grant did not limit the latest stripe.
+  std::uint64_t has_credit_ : 1 = 0;      // The grant did not limit the latest stripe.
   std::uint64_t is_scheduled_ : 1 = 0;  // It waits for schedule_turn's time, with its whole credit.
   std::uint64_t divisor_bits_ : 16 = 0;  // A CompactNumber: the line rate over the grant.
 };

@@ -36,7 +36,8 @@ bool ParityDecoder::add_packet(const Profile& profile, const SequenceTracker& tr
   }
   if (block.arrived_rows == 0 ||
       block.packet_count - block.added_count > count_bits(block.arrived_rows) ||
-      std::cmp_greater(compute_distance(placed.cumulative, end_sequence), profile.sequence_range) ||
+      std::cmp_greater(compute_distance(placed.cumulative, end_sequence),
+                       profile.max_sequence_range) ||
       !repair_block(tracker, placed, block, header, handle_packet)) {
     return false;
   }

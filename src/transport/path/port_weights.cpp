@@ -7,24 +7,25 @@
 
 namespace spray::transport {
 
-PlaneMask PortWeights::finish_sample(const Profile& profile, bool has_several_senders) {
+PlaneMask PortWeights::finish_sample(const Profile& profile, Shape shape,
+                                     bool has_several_senders) {
   PlaneMask planes = 0;
-  for (std::uint32_t plane = 0; plane < profile.plane_count; ++plane) {
+  for (std::uint32_t plane = 0; plane < shape.plane_count; ++plane) {
     planes |= PlaneMask{packet_counts_[plane] == 0} << plane;
   }
-  update_weights(profile, has_several_senders);
+  update_weights(profile, shape, has_several_senders);
   return planes & ~std::exchange(silent_planes_, planes);
 }
 
 // A proportional-integral controller of each plane's excess of marks over the other planes.
-void PortWeights::update_weights(const Profile& profile, bool has_several_senders) {
+void PortWeights::update_weights(const Profile& profile, Shape shape, bool has_several_senders) {
   // In a round trip, a change of the weight moves the mark share by round_trip / drain_time times
   // as much. With a constant gain, a shallow queue would alternate between empty and full.
   const float gain_scale =
       std::min(convert_to_float(profile.drain_time) / convert_to_float(profile.round_trip), 1.0F);
   // Senders that share the receiver move the load of a skipped port to the other n - 1, so the
   // excess changes by n / (n - 1) times as much. The gains are those for eight ports.
-  const auto port_count = static_cast<float>(profile.port_count);
+  const auto port_count = static_cast<float>(shape.port_count);
   const float plane_scale =
       has_several_senders ? std::min((port_count - 1) / port_count * 8 / 7, 1.0F) : 1;
   // Behind oversubscribed uplinks, the senders respond to each plane's queues themselves.
@@ -38,11 +39,11 @@ void PortWeights::update_weights(const Profile& profile, bool has_several_sender
   constexpr float kMaxIntegral = 1.1F;
   throttled_planes_ = 0;
   const auto sum_counts = [&](const PlaneCounts& counts) {
-    return static_cast<float>(std::reduce(counts.begin(), counts.begin() + profile.plane_count, 0));
+    return static_cast<float>(std::reduce(counts.begin(), counts.begin() + shape.plane_count, 0));
   };
   const float marked_count = sum_counts(marked_counts_);
   const float trimmed_count = sum_counts(trimmed_counts_);
-  for (std::uint32_t plane = 0; plane < profile.plane_count; ++plane) {
+  for (std::uint32_t plane = 0; plane < shape.plane_count; ++plane) {
     const float own_count = packet_counts_[plane];
     const float other_count = static_cast<float>(packet_count_) - own_count;
     // The share of the plane's packets that `count` is, less the same of the other planes.
@@ -78,7 +79,7 @@ PlaneMask PortWeights::draw_skipped_planes(PlaneMask planes) {
   for (PlaneMask rest = planes & throttled_planes_; rest != 0; rest &= rest - 1) {
     skipped_planes |= skip_shares_[find_lowest_bit(rest)] > threshold ? rest & -rest : 0;
   }
-  return skipped_planes == planes ? 0 : skipped_planes;
+  return skipped_planes;
 }
 
 }  // namespace spray::transport

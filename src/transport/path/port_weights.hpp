@@ -21,23 +21,39 @@ class PortWeights {
     bool has_several_senders = false;
   };
 
+  // SpineWeights has a spine in the role of each plane.
+  struct Shape {
+    std::uint32_t plane_count;
+    std::uint32_t port_count;   // The planes that are in use.
+    std::uint32_t sample_size;  // Packets between two updates.
+  };
+
   // Returns the planes that have become silent: they have had no packet in a whole sample.
   PlaneMask record_report(const Profile& profile, Report report) {
+    return record_report(
+        profile, {profile.plane_count, profile.port_count, profile.balance_packet_count}, report);
+  }
+  PlaneMask record_report(const Profile& profile, Shape shape, Report report) {
     increment_counts(packet_counts_, report.arrived | report.trimmed);
     if ((report.marked | report.trimmed) != 0) {
       increment_counts(marked_counts_, report.marked | report.trimmed);
       increment_counts(trimmed_counts_, report.trimmed);
     }
     packet_count_ += count_bits(report.arrived | report.trimmed);
-    return packet_count_ >= profile.balance_packet_count
-               ? finish_sample(profile, report.has_several_senders)
+    return packet_count_ >= shape.sample_size
+               ? finish_sample(profile, shape, report.has_several_senders)
                : 0;
   }
 
   // The subset of `planes` that the next ACK advertises as retired; never all of them.
   [[nodiscard]] PlaneMask take_skipped_planes(PlaneMask planes) {
-    return (planes & throttled_planes_) == 0 ? 0 : draw_skipped_planes(planes);
+    const PlaneMask skipped_planes =
+        (planes & throttled_planes_) == 0 ? 0 : draw_skipped_planes(planes);
+    return skipped_planes == planes ? 0 : skipped_planes;
   }
+  // The same, but possibly all of them.
+  [[nodiscard]] PlaneMask draw_skipped_planes(PlaneMask planes);
+  [[nodiscard]] PlaneMask get_throttled_planes() const { return throttled_planes_; }
 
  private:
   using PlaneCounts = std::array<std::uint16_t, kMaxPlaneCount>;
@@ -56,9 +72,9 @@ class PortWeights {
       planes >>= kBits.size();
     } while (planes != 0);
   }
-  [[gnu::noinline]] PlaneMask finish_sample(const Profile& profile, bool has_several_senders);
-  void update_weights(const Profile& profile, bool has_several_senders);
-  PlaneMask draw_skipped_planes(PlaneMask planes);
+  [[gnu::noinline]] PlaneMask finish_sample(const Profile& profile, Shape shape,
+                                            bool has_several_senders);
+  void update_weights(const Profile& profile, Shape shape, bool has_several_senders);
 
   std::uint32_t packet_count_ = 0;
   PlaneMask throttled_planes_ = 0;

@@ -76,6 +76,18 @@ void SourceRoutePolicy::record_route(const Profile& profile, const RouteRequest&
   }
 }
 
+bool SourceRoutePolicy::record_spine_report(const NicContext& nic, const StripeReport& report) {
+  const SentStripe& stripe = report.stripe;
+  const std::uint32_t leaf = nic.profile->get_location(report.header.source).leaf;
+  const bool is_last_hop = (report.header.flags & HeaderFlags::kTrimmedAtLastHop) != 0;
+  spine_weights_.record_report(
+      nic, leaf, stripe.label,
+      {.arrived = stripe.get_planes(report.outcomes.arrived),
+       .marked = stripe.get_planes(report.outcomes.arrived & report.header.ack.marked),
+       .trimmed = is_last_hop ? 0 : stripe.get_planes(report.outcomes.trimmed)});
+  return spine_weights_.find_throttled_planes(*nic.profile, leaf, stripe.label, stripe.planes) == 0;
+}
+
 Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
                                       SendConnection& connection, const RouteRequest& request) {
   const Profile& profile = *nic.profile;
@@ -96,8 +108,11 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
       scheduled_spine = spine;
     }
   }
-  const PlaneMask retired_planes =
-      health.find_retired_routes(nic, paths, scheduled_spine) & ready_planes;
+  PlaneMask retired_planes = health.find_retired_routes(nic, paths, scheduled_spine) & ready_planes;
+  if (spine_weights_.has_throttled_route() && paths.leaf != nic.location.leaf) [[unlikely]] {
+    retired_planes |= spine_weights_.take_skipped_planes(profile, paths.leaf, scheduled_spine,
+                                                         ready_planes ^ retired_planes);
+  }
   detour_limiter_.record_unused_slots(
       scheduled_spine, paths.leaf == nic.location.leaf ? ready_planes : retired_planes);
   if (retired_planes == 0) [[likely]] {
@@ -107,11 +122,12 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
   if (!profile.paces_uplinks &&
       nic.ports.find_earliest_idle_time(retired_planes) + profile.packet_time <= request.now) {
     const std::uint32_t spine = nic.draw_label();
-    if ((health.find_retired_routes(nic, paths, spine) & ready_planes) == 0) {
+    if (is_usable_detour(nic, health, paths, spine, ready_planes)) {
       return {ready_planes, spine};
     }
   }
-  const bool is_loss_small = is_idling_cheap(profile, health, request);
+  const bool is_loss_small =
+      !spine_weights_.has_throttled_route() && is_idling_cheap(profile, health, request);
   if (!is_loss_small && !profile.paces_uplinks) {
     detour_limiter_.allocate_state(profile);
   }
@@ -136,7 +152,7 @@ Route SourceRoutePolicy::select_detour(NicContext& nic, const PathHealth& health
   while (route.planes == 0 && route.skipped_planes != 0) {
     const std::uint32_t plane = find_lowest_bit(route.skipped_planes);
     const std::uint32_t spine = detour_limiter_.find_spine(nic, plane, [&](std::uint32_t label) {
-      return (health.find_retired_routes(nic, paths, label) >> plane & 1) == 0;
+      return is_usable_detour(nic, health, paths, label, PlaneMask{1} << plane);
     });
     const bool is_admitted =
         spine != kNoIndex && (is_free || detour_limiter_.admit_detour(nic, plane, spine));

@@ -2,6 +2,7 @@
 
 #include "transport/path/detour_limiter.hpp"
 #include "transport/path/path_policy_base.hpp"
+#include "transport/path/spine_weights.hpp"
 
 namespace spray::transport {
 
@@ -21,9 +22,11 @@ class SourceRoutePolicy : public PathPolicyBase {
   [[nodiscard]] Route select_route(NicContext& nic, const PathHealth& health,
                                    SendConnection& connection, const RouteRequest& request);
   void record_route(const Profile& profile, const RouteRequest& request, const Route& route) const;
-  void record_report(NicContext& /*nic*/, const StripeReport& report) {
-    detour_limiter_.record_marks(report.stripe.label, report.stripe.planes,
-                                 report.header.ack.marked | report.outcomes.trimmed);
+  void record_report(NicContext& nic, const StripeReport& report) {
+    if (!nic.profile->weighs_spines || record_spine_report(nic, report)) [[likely]] {
+      detour_limiter_.record_marks(report.stripe.label, report.stripe.planes,
+                                   report.header.ack.marked | report.outcomes.trimmed);
+    }
   }
 
   // For the `planes` that select_route has skipped: the detour of the first that the DetourLimiter
@@ -33,16 +36,28 @@ class SourceRoutePolicy : public PathPolicyBase {
                                                    const PeerPaths& paths, PlaneMask planes,
                                                    bool is_free = false);
 
-  [[nodiscard]] std::size_t get_memory_size() const { return detour_limiter_.get_memory_size(); }
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return detour_limiter_.get_memory_size() + spine_weights_.get_memory_size();
+  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(has_latin_square_, detour_limiter_);
+    archive(has_latin_square_, detour_limiter_, spine_weights_);
   }
 
  private:
+  // Returns false if the stripe took a throttled route, whose marks say nothing of the detours.
+  [[gnu::noinline]] bool record_spine_report(const NicContext& nic, const StripeReport& report);
+  [[nodiscard]] bool is_usable_detour(const NicContext& nic, const PathHealth& health,
+                                      const PeerPaths& paths, std::uint32_t spine,
+                                      PlaneMask planes) const {
+    return (health.find_retired_routes(nic, paths, spine) & planes) == 0 &&
+           spine_weights_.find_throttled_planes(*nic.profile, paths.leaf, spine, planes) == 0;
+  }
+
   bool has_latin_square_ = false;  // Some write since the NIC was idle has one.
   DetourLimiter detour_limiter_;
+  SpineWeights spine_weights_;
 };
 
 }  // namespace spray::transport
