@@ -902,6 +902,20 @@ fault = [
   {target="fabric-link", kind="down", at="1us", silent=true, plane=2, leaf=0, spine=0},
 ]""")
 
+    def test_fit_whose_intervals_are_all_rejected_does_not_crash(self) -> None:
+        self.run_job("""seed = 30203
+fabric = {hosts=8, nics_per_host=2, planes=2, nics_per_leaf=8, link_delay="3us", port_buffer="32KiB"}
+transport = {mtu=1500, timeout="100ms"}
+job = {steps=8}
+traffic = [{pattern="all-reduce", size=12008}]
+fault = [
+  {target="plane", kind="drop", at="257327ns", duration="400us", probability=0.2},
+  {target="nic-link", kind="corrupt", probability=0.1},
+  {target="fabric-link", kind="down", at="19473ns", duration="400us", silent=true, direction="down"},
+  {target="fabric-link", kind="delay", duration="15us", extra_delay="60us", direction="up"},
+  {target="leaf", kind="drop", probability=0.2},
+]""")
+
     def test_nic_between_two_dead_peers_is_not_confirmed(self) -> None:
         self.run_job("""seed = 11000853
 fabric = {hosts=12, nics_per_host=2, nics_per_leaf=4, cabling="rail-optimized", port_buffer="256KiB"}

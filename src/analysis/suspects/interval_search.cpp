@@ -125,6 +125,10 @@ IntervalSearch::Result IntervalSearch::find_intervals(double probability,
       index = first;
     }
   }
+  // If every interval was rejected, the gain would be the rounding error of their subtraction.
+  if (result.ranges.empty()) {
+    return {.probability = probability};
+  }
   std::ranges::reverse(result.ranges);
   const double root = std::sqrt(event_count);
   result.size_cost = prior_.size_cost_share * kSizeCost * root * std::sqrt(root);

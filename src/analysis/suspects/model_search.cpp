@@ -398,7 +398,8 @@ double ModelSearch::compute_replacement_loss(std::span<const ComponentId> compon
   Model removed;
   double loss = 0.0;
   std::vector<Hypothesis> hypotheses;
-  for (const ComponentId component : components) {
+  // A switch can be in the model and be a member of a set.
+  for (const ComponentId component : std::set(components.begin(), components.end())) {
     loss += remove_component(component, removed);
     std::ranges::copy(removed[component], std::back_inserter(hypotheses));
   }
