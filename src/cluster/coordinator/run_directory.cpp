@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <future>
 #include <system_error>
 #include <utility>
 
+#include "base/machine.hpp"
 #include "cluster/coordinator/result_spool.hpp"
 #include "net/channel/log.hpp"
 #include "store/cluster_files.hpp"
@@ -16,6 +18,31 @@ namespace {
 
 AnchoredPath get_record_path(const AnchoredPath& output_directory) {
   return get_cluster_directory(output_directory) / store::kProgressName;
+}
+
+using ChunkLoader = std::function<metrics::ResultChunk(std::uint32_t leaf)>;
+
+// Lets other threads load the next large chunks while the caller, which must ask for the leaves in
+// order, writes the rows of one.
+ChunkLoader load_ahead(const ChunkLoader& load_chunk, const std::vector<LeafResult>& results) {
+  constexpr std::size_t kMaxThreadCount = 4;
+  constexpr std::uint64_t kMinChunkSize = std::uint64_t{64} << 10;  // Repays a thread's start.
+  static const std::size_t thread_count =
+      std::min<std::size_t>(get_usable_core_count() - 1, kMaxThreadCount);
+  auto futures = std::make_shared<std::vector<std::future<metrics::ResultChunk>>>();
+  return [load_chunk, &results, futures](std::uint32_t leaf) {
+    SPRAY_CHECK(leaf < results.size());
+    while (futures->size() < std::min(leaf + 1 + thread_count, results.size())) {
+      const auto next_leaf = static_cast<std::uint32_t>(futures->size());
+      // With both policies, a thread that cannot start leaves the work to the caller.
+      const bool uses_thread =
+          next_leaf != leaf && get_chunk_size(results[next_leaf]) >= kMinChunkSize;
+      futures->push_back(std::async(
+          uses_thread ? std::launch::async | std::launch::deferred : std::launch::deferred,
+          load_chunk, next_leaf));
+    }
+    return (*futures)[leaf].get();
+  };
 }
 
 }  // namespace
@@ -127,7 +154,7 @@ void RunDirectory::commit_step(std::vector<StepFinished> reports) {
     return chunk;
   };
   if (worker_group_ == nullptr) {
-    writer_->add_step(load_chunk);
+    writer_->add_step(load_ahead(load_chunk, results));
     return;
   }
   std::uint64_t result_size = 0;

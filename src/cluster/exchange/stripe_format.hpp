@@ -53,6 +53,10 @@ class StripeFormat {
   template <typename Stream>
   [[gnu::always_inline]] const transport::Stripe& transfer_stripe(Stream& stream,
                                                                   const transport::Stripe& stripe) {
+    if (is_in_train_ && stream.transfer_flag(continues_train(stripe.header))) {
+      return transfer_train_stripe(stream, stripe);
+    }
+    time_order_ = kStripeTimeOrder;
     const std::uint64_t kind = stream.transfer_number(static_cast<unsigned>(stripe.header.kind), 1);
     transport::Stripe& result = last_stripes_[std::min(kind, last_stripes_.size() - 1)];
     transport::PacketHeader& header = result.header;
@@ -74,6 +78,7 @@ class StripeFormat {
       transfer_ack_fields(stream, stripe.header, header);
     }
     stream.transfer_correction(stripe, result);
+    is_in_train_ = defers_ack(header);
     return result;
   }
 
@@ -97,8 +102,8 @@ class StripeFormat {
     const std::uint64_t salt =
         stream.transfer_bits(get_packet(0).key & fabric::kSaltMask, fabric::kSaltBitCount);
     first_key_ = advance_key(
-        first_key_, transfer_signed(stream, get_time_difference(get_packet(0).key, first_key_),
-                                    kStripeTimeOrder));
+        first_key_,
+        transfer_signed(stream, get_time_difference(get_packet(0).key, first_key_), time_order_));
     fabric::Packet packet{
         .key = first_key_ | salt,
         .stripe = 0,
@@ -124,9 +129,42 @@ class StripeFormat {
  private:
   // Orders of the differences of times, in picoseconds.
   static constexpr unsigned kStripeTimeOrder = 22;
+  static constexpr unsigned kTrainTimeOrder = 20;
   static constexpr unsigned kMemberTimeOrder = 18;
   // A regular stripe's members arrive within 2^kMemberDelayWidth ps of the first.
   static constexpr unsigned kMemberDelayWidth = 28;
+
+  static bool defers_ack(const transport::PacketHeader& header) {
+    return transport::is_data_class(header) &&
+           (header.flags & transport::HeaderFlags::kDefersAck) != 0;
+  }
+
+  [[nodiscard]] bool continues_train(const transport::PacketHeader& header) const {
+    const transport::PacketHeader& last = last_stripes_.front().header;
+    return transport::is_data_class(header) && header.source == last.source &&
+           header.destination == last.destination && header.label == last.label;
+  }
+
+  // The stripe after the last data stripe, on its connection and route.
+  template <typename Stream>
+  [[gnu::always_inline]] const transport::Stripe& transfer_train_stripe(
+      Stream& stream, const transport::Stripe& stripe) {
+    transport::Stripe& result = last_stripes_.front();
+    transport::PacketHeader& header = result.header;
+    transport::DataFields& data = header.data;
+    const auto member_count = static_cast<std::uint16_t>(std::popcount(header.plane_mask));
+    header.flags =
+        static_cast<std::uint8_t>(stream.transfer_fields(BitField{stripe.header.flags, 8})[0]);
+    header.sequence += member_count;
+    data.set_packet_index(data.packet_index + member_count);
+    data.unacknowledged_count += member_count;
+    result.source_address += std::uint64_t{member_count} * model_.scenario.transport.mtu;
+    transfer_rare_change(stream, stripe.header.data.stripe_id, ++data.stripe_id, 6);
+    stream.transfer_correction(stripe, result);
+    is_in_train_ = defers_ack(header);
+    time_order_ = kTrainTimeOrder;
+    return result;
+  }
 
   // The distance between the first NICs of consecutive leaves, or 0 if a leaf's NICs are not
   // consecutive, or a batch can be for the owner of core links.
@@ -316,6 +354,8 @@ class StripeFormat {
   unsigned fraction_width_;
   std::array<transport::Stripe, 3> last_stripes_{};  // Data, ACK, any other kind.
   fabric::OrderKey first_key_ = 0;                   // Of the last stripe's packets.
+  bool is_in_train_ = false;                         // The last stripe announces another.
+  unsigned time_order_ = kStripeTimeOrder;           // For the packets of the last stripe.
 };
 
 }  // namespace spray::cluster
