@@ -47,3 +47,25 @@ It also took the coordinator's machine for the slowest, although the coordinator
 
 `save_leaf` loads a leaf's input, and the first version then forgot that the leaf had work in the next round. Only the worker digest test noticed, in about one run of 20 on a loaded machine,
 because every engine test restored what it saved. `SavingTheLeavesChangesNoResult` now covers that.
+
+## Codec and rows
+
+With trains, a data stripe took 126 bits and an ACK 133. Of a data stripe, 28 name the NICs, flags and label, 41 the first time and its tie-break, and 30 the members' delays. 150 million packets on 64 leaves, both versions at once on a loaded machine:
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| A train's further stripes as successors of the last | 207 MiB against 227; the same CPU time | Yes |
+| Loops unrolled for 8 members and for 1, and all delays in one transfer | 2% of the codec's time, within the noise | No |
+
+The codec takes about 120 ns to encode a stripe and 95 to decode it, in a flat profile. For four workers that is a tenth of their CPU time. Only shared memory would remove it, and that was not built.
+
+The coordinator decompresses results on up to four other cores while it writes. From the last result to the last file, for 268 MB of rows, alternately: 2.6, 2.8 and 1.7 s before, and 1.4, 1.3 and 1.1 s after.
+The rows cannot stay with the workers, because the output is one directory without a shared file system. A one-core coordinator gains nothing.
+
+## Questions for 32 machines
+
+Eight machines have seven links each, and a quarter of the leaves. Only the full size shows:
+
+1. The main job's time with default options, with 31 links for each owner, checkpoints and the leaves' logs.
+2. What a power loss at full traffic adds, with a restart of the worker.
+3. What the logs cost, against `--recovery rollback`.
