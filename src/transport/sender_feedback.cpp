@@ -171,7 +171,7 @@ void Sender::handle_receiver_time(const Profile& profile, std::uint32_t stripe_i
         profile,
         {.backlog = backlog,
          .other_backlog = static_cast<float>(scheduler_.get_backlog_sum()) - backlog,
-         .turn_size = train_.get_length(now) * profile.stripe_size,
+         .turn_size = train_.get_length() * profile.stripe_size,
          .time_left = time - now,
          .min_rtt = min_rtt},
         now);

@@ -171,9 +171,16 @@ bool Sender::poll_retransmissions(NicContext& nic, const PathHealth& health,
 // their stripe, always on the spine that follows the retired one.
 bool Sender::poll_detour(NicContext& nic, const PathHealth& health, Picoseconds now,
                          Stripe& stripe) {
-  SendOpportunity opportunity = {
-      now, health.get_transmit_planes(nic), {std::exchange(detour_planes_, 0), now}, true};
-  return take_turn(nic, health, detour_connection_index_, opportunity, stripe) == Turn::kSent;
+  bool is_sent = false;
+  while (detour_planes_ != 0 && !is_sent) {
+    SendOpportunity opportunity = {
+        now, health.get_transmit_planes(nic), {std::exchange(detour_planes_, 0), now}, true};
+    is_sent = take_turn(nic, health, detour_connection_index_, opportunity, stripe) == Turn::kSent;
+    if (detour_planes_ == 0) {
+      detour_planes_ = train_.take_detour_planes();
+    }
+  }
+  return is_sent;
 }
 
 bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOpportunity& opportunity,
@@ -309,7 +316,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   const TurnSize turn_size = {
       uses_turn ? profile.turn_stripe_count * std::min(profile.stripe_size, count_bits(peer_planes))
                 : 0,
-      train_.get_length(opportunity.now)};
+      train_.get_length()};
   if (route.planes == 0) {
     return skip_slots(nic, connection, route, turn_size, opportunity);
   }
@@ -343,7 +350,9 @@ Sender::Turn Sender::send_stripes(NicContext& nic, const SendPlan& plan,
       stripe_count * (packet_count + count_bits(route.idle_planes | route.skipped_planes));
   if (route.skipped_planes != 0 && !connection.is_uplink_paced && packet_count < max_count)
       [[unlikely]] {
-    train_.suspend_trains(profile, opportunity.now);
+    if (stripe_count > 1) {
+      train_.add_detours(route.skipped_planes, stripe_count - 1);
+    }
     detour_planes_ = route.skipped_planes;
     detour_connection_index_ = connection_index;
   }
@@ -384,9 +393,9 @@ Sender::Turn Sender::send_stripes(NicContext& nic, const SendPlan& plan,
 std::uint32_t Sender::count_train_stripes(const Profile& profile, const SendConnection& connection,
                                           const Route& route,
                                           const SendOpportunity& opportunity) const {
-  const PlaneMask peer_planes = route.planes | route.idle_planes;
+  const PlaneMask peer_planes = route.planes | route.idle_planes | route.skipped_planes;
   if (opportunity.ready.planes != opportunity.usable_planes || opportunity.is_detour ||
-      route.skipped_planes != 0 || connection.paths.has_verified_route ||
+      connection.paths.has_verified_route ||
       (peer_planes != opportunity.usable_planes &&
        (2 * count_bits(peer_planes) < count_bits(opportunity.usable_planes) ||
         has_flexible_turns(profile, connection)))) {
@@ -402,10 +411,10 @@ std::uint32_t Sender::count_train_stripes(const Profile& profile, const SendConn
       std::min(connection.writes.count_current_packets(writes_) - (has_short_packet ? 1 : 0),
                profile.max_sequence_range - kMaxStripeSize -
                    connection.writes.count_unacknowledged_packets());
-  const std::uint32_t train_length = train_.get_length(opportunity.now);
+  const std::uint32_t train_length = train_.get_length();
   std::uint32_t count = train_length;
   while (count > 1 &&
-         (count * count_bits(route.planes) > packet_count ||
+         (count * count_bits(route.planes | route.skipped_planes) > packet_count ||
           2 * connection.turn_slot_count >
               static_cast<int>((2 * (train_length - count) + 1) * count_bits(peer_planes)))) {
     --count;
@@ -422,7 +431,8 @@ void Sender::add_train_stripes(NicContext& nic, std::uint32_t first_id, std::uin
     sent.links.child = id;
     id = recovery_.add_stripe(connections_[sent.connection_index], sent);
     train_.add_stripe(id, recovery_.get_stripes()[id].generation);
-    nic.ports.occupy_ports(opportunity.usable_planes, opportunity.now, nic.profile->packet_time);
+    nic.ports.occupy_ports(opportunity.usable_planes & ~detour_planes_, opportunity.now,
+                           nic.profile->packet_time);
   }
 }
 
@@ -576,6 +586,7 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
                         : lost_stripe->label,
       .peer_count = rounds_.get_first() == connection_index ? 1 : count_sending_connections(),
       .nic_backlog = scheduler_.get_backlog_sum(),
+      .train_length = uses_turn ? train_.get_length() : 1,
       .paced_stripe_count = 0,
       .is_congested =
           congestion_.visit([](const auto& controller) { return controller.is_congested(); }),
@@ -655,7 +666,7 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
       .backlog = scheduler_.get_backlog(connection_index),
       .unacknowledged_count = connection.writes.count_unacknowledged_packets(),
       .in_flight_count = connection.flight.packet_count,
-      .turn_stripe_count = train_.get_length(opportunity.now)};
+      .turn_stripe_count = train_.get_length()};
   const GrantUsage usage = congestion_.visit([&](auto& controller) {
     return controller.record_transmission(profile, connection_index, transmission, opportunity.now);
   });

@@ -14,9 +14,7 @@ namespace spray::transport {
 class StripeTrain {
  public:
   // The stripes of each turn, of all connections.
-  [[nodiscard]] std::uint32_t get_length(Picoseconds now) const {
-    return now >= resume_time_ ? length_ : 1;
-  }
+  [[nodiscard]] std::uint32_t get_length() const { return length_; }
   void reset_length() { length_ = 1; }
   // `request` has a Latin square. That bounds the queues if each write and each spine has several
   // turns.
@@ -28,10 +26,19 @@ class StripeTrain {
     length_ = static_cast<std::uint32_t>(
         std::clamp<std::uint64_t>(stripe_count / kMinTurnCount, length_, profile.train_length));
   }
-  // A stripe has needed a detour, which short turns spread more evenly. Turns of changing lengths
-  // would break the order of the peers, so this lasts as long as the evidence of a fault.
-  void suspend_trains(const Profile& profile, Picoseconds now) {
-    resume_time_ = now + profile.hold_down_time;
+
+  // The train skips the ports of `planes`, which take a detour for each of `count` later stripes.
+  void add_detours(PlaneMask planes, std::uint32_t count) {
+    detour_planes_ = planes;
+    detour_count_ = count;
+  }
+  // 0 after the last.
+  [[nodiscard]] PlaneMask take_detour_planes() {
+    if (detour_count_ == 0) {
+      return 0;
+    }
+    --detour_count_;
+    return detour_planes_;
   }
 
   // Appends a stripe whose record has `stripe_id` and `generation`.
@@ -73,8 +80,9 @@ class StripeTrain {
     std::uint16_t generation;
   };
 
-  Picoseconds resume_time_{0};
   std::uint32_t length_ = 1;
+  PlaneMask detour_planes_ = 0;
+  std::uint32_t detour_count_ = 0;
   std::uint16_t count_ = 0;
   std::uint16_t position_ = 0;
   std::array<Record, kMaxTrainLength - 1> records_{};

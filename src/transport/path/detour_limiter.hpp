@@ -18,9 +18,11 @@ class DetourLimiter {
   }
 
   // The rotation has given `spine` to the ports of `planes`, and they send nothing through it.
-  void record_unused_slots(std::uint32_t spine, PlaneMask planes) {
+  void record_unused_slots(std::uint32_t spine, PlaneMask planes, std::uint32_t slot_count = 1) {
     if (!shares_.empty()) [[unlikely]] {
-      visit_planes(planes, [&](std::uint32_t plane) { add_credit(plane, spine, kDetourCost); });
+      visit_planes(planes, [&](std::uint32_t plane) {
+        add_credit(plane, spine, kDetourCost * static_cast<int>(slot_count));
+      });
     }
   }
 

@@ -12,10 +12,11 @@ namespace spray::transport {
 struct RouteRequest {
   std::uint32_t connection_index;
   PortPacer::ReadyPorts ready;
-  SpineSequence* spines;     // Of the write, if the stripe is part of a turn. Otherwise null.
-  std::uint32_t lost_spine;  // kNoIndex unless the packets were lost there, and not trimmed.
-  std::uint32_t peer_count;  // Connections of the NIC that are sending.
-  std::int64_t nic_backlog;  // Wire bytes that they have yet to send.
+  SpineSequence* spines;       // Of the write, if the stripe is part of a turn. Otherwise null.
+  std::uint32_t lost_spine;    // kNoIndex unless the packets were lost there, and not trimmed.
+  std::uint32_t peer_count;    // Connections of the NIC that are sending.
+  std::int64_t nic_backlog;    // Wire bytes that they have yet to send.
+  std::uint32_t train_length;  // Stripes that are likely to take the route.
   std::uint64_t paced_stripe_count;  // Through the uplinks of an oversubscribed leaf.
   bool is_congested;
   Picoseconds now;

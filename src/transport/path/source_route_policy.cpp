@@ -114,7 +114,8 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
                                                          ready_planes ^ retired_planes);
   }
   detour_limiter_.record_unused_slots(
-      scheduled_spine, paths.leaf == nic.location.leaf ? ready_planes : retired_planes);
+      scheduled_spine, paths.leaf == nic.location.leaf ? ready_planes : retired_planes,
+      request.train_length);
   if (retired_planes == 0) [[likely]] {
     return {ready_planes, scheduled_spine};
   }
