@@ -103,8 +103,13 @@ void PathHealth::run_deadlines(NicContext& nic, Picoseconds now) {
     const bool is_new_link = !component.is_port() && !earlier.is_loss_confirmed();
     const bool is_known =
         earlier.is_loss_confirmed() || (component.is_port() && earlier.is_retired());
+    std::uint32_t min_excess = is_known ? 1 : kMinNewExcessCount;
+    // The fewer the ports, the more a flapping one is worth while it is up.
+    if (result->test.duration.count() != 0) {
+      min_excess = result->test.probe_count / nic.profile->port_count;
+    }
     // A reported link that loses every probe is down, and returns with its first answer.
-    const bool is_lossy = result->is_worse(is_known ? 1 : kMinNewExcessCount) &&
+    const bool is_lossy = result->is_worse(min_excess) &&
                           (!is_new_link || result->lost_count < result->test.probe_count);
     if (!is_lossy) {
       next_test_time_ = now + kTestPauseRttCount * get_min_rtt(*nic.profile);
