@@ -7,13 +7,15 @@
 namespace spray::promises {
 namespace {
 
-metrics::Totals run_steps(const std::string& faults, int step_count) {
+metrics::Totals run_steps(const std::string& faults, int step_count,
+                          const std::string& label = "source-route") {
   return fuzz::record_run(parse_scenario(R"(
     fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 16 }
     hardware = { preset = "typical" }
     traffic = [{ pattern = "all-to-all", size = "512KiB", group_size = 8, placement = "random" }]
     fault = [)" + faults + "]",
-                                         {"job.steps=" + std::to_string(step_count)}))
+                                         {"job.steps=" + std::to_string(step_count),
+                                          "transport.path_label=" + label}))
       .totals;
 }
 
@@ -38,6 +40,14 @@ TEST(LinkSharingTest, FailureBetweenTwoStepsLosesNoData) {
     const std::string fault = "{ target = '" + target + "', kind = 'down', silent = true, at = ";
     EXPECT_GT(count_lost_packets(run_steps(fault + "'599.999ms' }", 3)), 0) << target;
     EXPECT_EQ(count_lost_packets(run_steps(fault + "'500ms' }", 3)), 0) << target;
+  }
+}
+
+TEST(LinkSharingTest, PortFailureBetweenTwoStepsLosesNoDataWithEntropyLabels) {
+  for (const std::string target : {"nic-link", "leaf", "plane"}) {
+    const std::string fault =
+        "{ target = '" + target + "', kind = 'down', silent = true, at = '500ms' }";
+    EXPECT_EQ(count_lost_packets(run_steps(fault, 3, "entropy")), 0) << target;
   }
 }
 

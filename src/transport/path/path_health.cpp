@@ -27,12 +27,12 @@ std::ptrdiff_t count_down_ports(const ComponentTable& table, std::uint32_t plane
   });
 }
 
-// Probes two other NICs of the leaf on `plane`, since one may have failed itself.
-void probe_neighbors(NicContext& nic, std::uint32_t plane, Picoseconds now) {
+// Probes `count` other NICs of the leaf on `plane`.
+void probe_neighbors(NicContext& nic, std::uint32_t plane, int count, Picoseconds now) {
   const auto neighbors = nic.profile->topology->get_leaf_nics(nic.location.leaf);
   const std::size_t first_index = nic.draw_below(static_cast<std::uint32_t>(neighbors.size()));
   int probe_count = 0;
-  for (std::size_t offset = 0; offset < neighbors.size() && probe_count < 2; ++offset) {
+  for (std::size_t offset = 0; offset < neighbors.size() && probe_count < count; ++offset) {
     const NicId neighbor = neighbors[(first_index + offset) % neighbors.size()];
     if (neighbor != nic.id && (nic.profile->get_location(neighbor).plane_mask >> plane & 1) != 0) {
       nic.queue_probe(neighbor, PlaneMask{1} << plane, nic.draw_label(), now);
@@ -528,7 +528,7 @@ void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now
   }
   if (component.is_port() && entry.health.get_state() == ComponentHealth::State::kSuspect &&
       (nic.up_planes & component.get_plane_bit()) != 0) {
-    probe_neighbors(nic, component.get_plane(), now);
+    probe_neighbors(nic, component.get_plane(), 2, now);  // One may have failed itself.
   }
 }
 
@@ -558,6 +558,8 @@ bool PathHealth::probe_component(NicContext& nic, Entry& entry, Picoseconds min_
   if (component.is_port()) {
     if (profile.is_fabric() && component.is_local(nic) && health.is_retired()) {
       probe_directions(nic, entry, now);
+    } else if (is_plane_probed && health.is_reported() && health.get_probe_count() == 0) {
+      probe_neighbors(nic, component.get_plane(), 1, now);
     } else if (is_plane_probed) {
       send_probe(nic, entry, now);
     }

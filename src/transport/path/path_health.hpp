@@ -105,7 +105,7 @@ class PathHealth {
     }
   }
   void record_post(const Profile& profile, Picoseconds now) {
-    if (profile.paths.retires_links) {
+    if (profile.paths.retires_links || (profile.is_fabric() && profile.balances_planes())) {
       scan_time_ = steps_.record_post(profile, scan_time_, now);
       update_wake_time();
     }

@@ -254,8 +254,8 @@ bool PathHealth::probe_local_link(NicContext& nic, const Entry& entry, Picosecon
   return true;
 }
 
-// Each NIC probes the links whose arbiter it is, or else a random one of the plane, which tests its
-// port. The timers of all that it has retired or penalized run too.
+// Each NIC probes the links whose arbiter it is, and its port in a plane where it has
+// none. The timers of all that it has retired or penalized run too.
 void PathHealth::scan_links(NicContext& nic, Picoseconds now) {
   const Profile& profile = *nic.profile;
   scan_time_ = kNever;
@@ -263,19 +263,25 @@ void PathHealth::scan_links(NicContext& nic, Picoseconds now) {
     return;
   }
   std::uint64_t probe_count = 0;
+  const auto scan_component = [&](Component component) {
+    if (table_.get_health(component).is_healthy()) {
+      record_failure(nic, component, nic.id, Evidence::kReport, now);
+    }
+    ++probe_count;
+  };
+  const std::uint32_t leaf = nic.location.leaf;
   visit_planes(get_usable_planes(nic), [&](std::uint32_t plane) {
-    const auto scan_link = [&](std::uint32_t spine) {
-      const Component link = Component::make_link(nic.location.leaf, spine, plane);
-      if (table_.get_health(link).is_healthy() &&
-          (drains_.find_routes(nic.location.leaf, nic.location.leaf, spine) >> plane & 1) == 0) {
-        record_failure(nic, link, nic.id, Evidence::kReport, now);
-      }
-      ++probe_count;
-    };
     const std::uint64_t earlier_count = probe_count;
-    LinkArbiter::visit_spines(nic, plane, scan_link);
-    if (probe_count == earlier_count) {
-      scan_link(nic.draw_label());
+    if (profile.paths.retires_links && profile.topology->get_leaf_count() > 1) {
+      LinkArbiter::visit_spines(nic, plane, [&](std::uint32_t spine) {
+        if ((drains_.find_routes(leaf, leaf, spine) >> plane & 1) == 0) {
+          scan_component(Component::make_link(leaf, spine, plane));
+        }
+      });
+    }
+    if (probe_count == earlier_count && profile.balances_planes() &&
+        profile.topology->get_leaf_nics(leaf).size() > 1) {
+      scan_component(Component::make_port(nic.id, plane));
     }
   });
   next_scan_packet_count_ = nic.counters.data_packets + kPacketsPerScanProbe * probe_count;
