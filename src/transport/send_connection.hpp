@@ -14,6 +14,7 @@ struct PacketsInFlight {
   std::uint16_t packet_count = 0;
   std::uint16_t delayed_count = 0;  // Of those, the overdue ones on routes with an excess delay.
 
+  bool operator==(const PacketsInFlight&) const = default;
   [[nodiscard]] bool has_lost_packets() const { return !lost_stripes.is_empty(); }
 };
 
@@ -22,7 +23,8 @@ struct TurnSize {
   std::uint32_t train_length = 1;
 };
 
-// The sender's state of one connection.
+// The sender's state of one connection. One with a field that ConnectionTable::Entry lacks stays
+// unpacked until that has its default again.
 struct alignas(16) SendConnection {
   WriteQueue writes;
   std::uint32_t incarnation = 0;
@@ -41,7 +43,7 @@ struct alignas(16) SendConnection {
   // A write without an all-to-all hint was posted since it last had no unsent packets.
   bool has_unhinted_write : 1 = false;
 
-  [[nodiscard]] NicId get_key() const { return paths.peer; }
+  bool operator==(const SendConnection&) const = default;
   [[nodiscard]] std::uint8_t get_priority_flag() const {
     return writes.get_priority() == Priority::kHigh ? HeaderFlags::kHasHighPriority
                                                     : std::uint8_t{0};
