@@ -21,7 +21,6 @@ struct CompactNumber {
     return {static_cast<std::uint16_t>((float_bits - kBitsOfOne) >> kDroppedBitCount)};
   }
 
-  bool operator==(const CompactNumber&) const = default;
   [[nodiscard]] constexpr float decode() const {
     return std::bit_cast<float>((std::uint32_t{bits} << kDroppedBitCount) + kBitsOfOne);
   }

@@ -50,20 +50,24 @@ void Sender::prefetch_policies(std::uint32_t connection_index) const {
 
 void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
   recovery_.get_stripes().prefetch_state(level, turn_count);
-  turn_count = (turn_count + train_.get_length(kNever) - 1) / train_.get_length(kNever);
   if (level == PrefetchLevel::kQueues) {
     scheduler_.prefetch_queues(turn_count);
-    connections_.prefetch_free_list();
-  } else if (level == PrefetchLevel::kRecords) {
-    connections_.prefetch_free_connections(1);
-    scheduler_.visit_next_connections(turn_count, [&](std::uint32_t index) {
-      connections_.prefetch_entry(index);
+    return;
+  }
+  const auto prefetch_turn = [&](std::uint32_t index) {
+    const SendConnection& connection = connections_[index];
+    if (level == PrefetchLevel::kRecords) {
+      prefetch_object(connection);
       scheduler_.prefetch_connection(index);
       prefetch_policies(index);
-    });
-  } else if (level == PrefetchLevel::kDependents) {
-    scheduler_.visit_next_connections(
-        turn_count, [&](std::uint32_t index) { connections_.prefetch_connection(index, writes_); });
+    } else {
+      if (connection.writes.has_unsent_packets()) {
+        prefetch_object(writes_[connection.writes.get_current_index()]);
+      }
+    }
+  };
+  if (level != PrefetchLevel::kWindows) {
+    scheduler_.visit_next_connections(turn_count, prefetch_turn);
   }
 }
 
@@ -76,16 +80,14 @@ void Sender::prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) co
     prefetch_object(stripe);
     paths_.visit([&](const auto& policy) { return policy.prefetch_stripe(stripe_id); });
   } else if (level == PrefetchLevel::kDependents) {
-    connections_.prefetch_entry(stripe.connection_index);
+    prefetch_object(connections_[stripe.connection_index]);
     scheduler_.prefetch_connection(stripe.connection_index);
     prefetch_policies(stripe.connection_index);
-    if (stripe.get_previous_id() != kNoIndex) {
-      prefetch_object(recovery_.get_stripes()[stripe.get_previous_id()]);
-    } else {
+  } else if (level == PrefetchLevel::kWindows) {
+    const SendConnection& connection = connections_[stripe.connection_index];
+    if (stripe.write_index != connection.writes.get_current_index()) {
       writes_.prefetch_value(stripe.write_index);  // The ACK may complete it.
     }
-  } else if (level == PrefetchLevel::kWindows) {
-    connections_.prefetch_connection(stripe.connection_index, writes_);
   }
 }
 

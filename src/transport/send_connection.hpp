@@ -14,7 +14,6 @@ struct PacketsInFlight {
   std::uint16_t packet_count = 0;
   std::uint16_t delayed_count = 0;  // Of those, the overdue ones on routes with an excess delay.
 
-  bool operator==(const PacketsInFlight&) const = default;
   [[nodiscard]] bool has_lost_packets() const { return !lost_stripes.is_empty(); }
 };
 
@@ -23,8 +22,7 @@ struct TurnSize {
   std::uint32_t train_length = 1;
 };
 
-// The sender's state of one connection. One with a field that ConnectionTable::Entry lacks stays
-// unpacked until that has its default again.
+// The sender's state of one connection.
 struct alignas(16) SendConnection {
   WriteQueue writes;
   std::uint32_t incarnation = 0;
@@ -43,7 +41,7 @@ struct alignas(16) SendConnection {
   // A write without an all-to-all hint was posted since it last had no unsent packets.
   bool has_unhinted_write : 1 = false;
 
-  bool operator==(const SendConnection&) const = default;
+  [[nodiscard]] NicId get_key() const { return paths.peer; }
   [[nodiscard]] std::uint8_t get_priority_flag() const {
     return writes.get_priority() == Priority::kHigh ? HeaderFlags::kHasHighPriority
                                                     : std::uint8_t{0};

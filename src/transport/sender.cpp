@@ -19,7 +19,8 @@ void report_completion(NicContext& nic, const SendConnection& connection, const 
 }  // namespace
 
 void Sender::reserve_connections(std::uint32_t count) {
-  connections_.reserve_connections(count);
+  connections_.reserve(count);
+  connection_indices_.reserve(connections_, count);
   // A few peers have a second write, which must not double the pool.
   writes_.reserve(count + count / 64 + 1);
   scheduler_.reserve_connections(count);
@@ -30,7 +31,7 @@ std::uint32_t Sender::post_write(NicContext& nic, const PathHealth& health,
                                  const WriteRequest& request, Picoseconds now) {
   const Profile& profile = *nic.profile;
   const std::uint32_t index = open_connection(nic, request.destination);
-  SendConnection& connection = connections_.unpack(index);
+  SendConnection& connection = connections_[index];
   if (connection.writes.is_empty()) {
     connection.liveness.restart_timeouts(now);
     connection.awaits_first_ack = true;
@@ -68,9 +69,7 @@ std::uint32_t Sender::post_write(NicContext& nic, const PathHealth& health,
     local_queue_.append() = index;
   }
   wake_transmission();
-  const std::uint32_t incarnation = connection.incarnation;
-  connections_.try_pack(index);
-  return incarnation;
+  return connection.incarnation;
 }
 
 // Returns whether the RoundQueue has taken `request`, which is about to be posted. An exchange is
@@ -95,7 +94,7 @@ bool Sender::order_write(NicContext& nic, const PathHealth& health, const WriteR
 
 void Sender::stop_ordering() {
   rounds_.stop_ordering([&](std::uint32_t index) {
-    writes_[connections_.get_copy(index).writes.get_current_index()].is_ordered = false;
+    writes_[connections_[index].writes.get_current_index()].is_ordered = false;
     wake_connection(index);
   });
 }
@@ -121,11 +120,11 @@ void Sender::handle_slot(NicContext& nic, const PathHealth& health, const Packet
 }
 
 std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
-  if (const std::uint32_t* index = connections_.find_index(peer)) {
+  if (const std::uint32_t* index = connection_indices_.find(connections_, peer)) {
     return *index;
   }
   const Profile& profile = *nic.profile;
-  SendConnection connection;
+  SendConnection& connection = connections_.emplace_back();
   connection.writes = WriteQueue(profile.config.initial_sequence);
   connection.incarnation = first_incarnation_;
   connection.paths.peer = peer;
@@ -137,7 +136,7 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   paths_.visit([&](auto& policy) { return policy.add_connection(nic); });
   unused_incarnation_ = std::max(unused_incarnation_, first_incarnation_ + 1);
   ++nic.counters.opened_connections;
-  return connections_.add_connection(connection);
+  return connection_indices_.insert_last(connections_);
 }
 
 void Sender::clear_backlog(std::uint32_t connection_index) {
@@ -170,7 +169,7 @@ void Sender::complete_writes(NicContext& nic, std::uint32_t connection_index) {
 }
 
 void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, WriteStatus status) {
-  SendConnection& connection = connections_.unpack(connection_index);
+  SendConnection& connection = connections_[connection_index];
   stop_ordering();
   recovery_.abandon_packets(connection);
   overlaps_.remove_connection(connection_index);
@@ -191,32 +190,32 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
 }
 
 void Sender::limit_flow(NicId peer, const FlowLimit& limit) {
-  const std::uint32_t index = *connections_.find_index(peer);
+  const std::uint32_t index = *connection_indices_.find(connections_, peer);
   congestion_.get<HostController>().get_state(index).set_flow_limit(limit);
   schedule_connection(index);
 }
 
 void Sender::record_keepalive(NicId peer, Picoseconds now) {
-  if (const std::uint32_t* index = connections_.find_index(peer)) {
-    connections_.unpack(*index).liveness.record_answer(now);
+  if (const std::uint32_t* index = connection_indices_.find(connections_, peer)) {
+    connections_[*index].liveness.record_answer(now);
     connections_[*index].liveness.restart_timeouts(now);
     schedule_connection(*index);
   }
 }
 
 void Sender::abort_connection(NicContext& nic, NicId peer) {
-  fail_connection(nic, *connections_.find_index(peer), WriteStatus::kTimeout);
+  fail_connection(nic, *connection_indices_.find(connections_, peer), WriteStatus::kTimeout);
 }
 
 Picoseconds Sender::get_stall_time(NicId peer, Picoseconds now) const {
-  const std::uint32_t* index = connections_.find_index(peer);
-  return index != nullptr && connections_.get_copy(*index).writes.has_unacknowledged_packets()
+  const std::uint32_t* index = connection_indices_.find(connections_, peer);
+  return index != nullptr && connections_[*index].writes.has_unacknowledged_packets()
              ? connections_[*index].liveness.get_stall_time(now)
              : Picoseconds{0};
 }
 
 double Sender::get_window(const Profile& profile, NicId peer) const {
-  const std::uint32_t* index = connections_.find_index(peer);
+  const std::uint32_t* index = connection_indices_.find(connections_, peer);
   return index == nullptr ? 0 : get_window_size(profile, *index);
 }
 
@@ -225,8 +224,8 @@ std::size_t Sender::get_memory_size() const {
          retransmission_queue_.get_memory_size() + local_queue_.get_memory_size() +
          recovery_.get_stripes().get_memory_size() + detector_.get_memory_size() +
          paths_.get_memory_size() + uplink_balancer_.get_memory_size() +
-         congestion_.get_memory_size() + rounds_.get_memory_size() +
-         parity_blocks_.size() * sizeof(ParityBlock);
+         congestion_.get_memory_size() + connection_indices_.get_memory_size() +
+         rounds_.get_memory_size() + parity_blocks_.size() * sizeof(ParityBlock);
 }
 
 }  // namespace spray::transport

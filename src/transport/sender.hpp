@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/error.hpp"
+#include "base/key_index.hpp"
 #include "transport/congestion/congestion_controller.hpp"
 #include "transport/congestion/uplink_balancer.hpp"
-#include "transport/connection_table.hpp"
 #include "transport/overlap_index.hpp"
 #include "transport/parity/parity_code.hpp"
 #include "transport/path/path_policy.hpp"
@@ -31,7 +31,8 @@ class Sender {
 
   void limit_flow(NicId peer, const FlowLimit& limit);
   [[nodiscard]] HostWindow& get_host_window(NicId peer) {
-    return congestion_.get<HostController>().get_state(*connections_.find_index(peer));
+    return congestion_.get<HostController>().get_state(
+        *connection_indices_.find(connections_, peer));
   }
   void record_keepalive(NicId peer, Picoseconds now);
   void abort_connection(NicContext& nic, NicId peer);
@@ -96,8 +97,8 @@ class Sender {
     archive(next_send_time_, next_probe_time_, port_ready_time_, lacking_share_, detour_planes_,
             detour_connection_index_, congestion_, connections_, writes_, scheduler_,
             retransmission_queue_, local_queue_, recovery_, detector_, paths_, uplink_balancer_,
-            uplink_pacer_, overlaps_, rounds_, parity_blocks_, first_incarnation_,
-            unused_incarnation_, train_);
+            uplink_pacer_, connection_indices_, overlaps_, rounds_, parity_blocks_,
+            first_incarnation_, unused_incarnation_, train_);
   }
 
  private:
@@ -331,7 +332,7 @@ class Sender {
 
   CongestionController congestion_;
 
-  ConnectionTable connections_;
+  FlatArray<SendConnection> connections_;
   WritePool writes_;
   Scheduler scheduler_;
   RingQueue<std::uint32_t> retransmission_queue_;  // Connections with lost packets go first.
@@ -341,6 +342,7 @@ class Sender {
   PathPolicy paths_;
   UplinkPacer uplink_pacer_;
   UplinkBalancer uplink_balancer_;
+  KeyIndex<SendConnection> connection_indices_;
   OverlapIndex overlaps_;
   RoundQueue rounds_;
   std::vector<ParityBlock> parity_blocks_;

@@ -20,7 +20,7 @@ std::uint32_t Sender::find_stripe(const PacketHeader& header, NicId peer, std::u
   return recovery_.get_stripes().find_stripe(header_id, [&](const SentStripe& stripe) {
     return stripe.sequence == sequence && stripe.incarnation == header.incarnation &&
            ((stripe.generation ^ header.flags) & HeaderFlags::kGenerationMask) == 0 &&
-           connections_.get_peer(stripe.connection_index) == peer;
+           connections_[stripe.connection_index].paths.peer == peer;
   });
 }
 
@@ -32,10 +32,10 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
       find_stripe(header, header.source, ack.stripe_id, ack.stripe_sequence);
   const bool is_stripe_known = stripe_id != kNoIndex;
   const SentStripe* stripe = is_stripe_known ? &recovery_.get_stripes()[stripe_id] : nullptr;
-  const std::uint32_t* found_index =
-      is_stripe_known ? &stripe->connection_index : connections_.find_index(header.source);
-  if (found_index == nullptr ||
-      connections_.unpack(*found_index).incarnation != header.incarnation) {
+  const std::uint32_t* found_index = is_stripe_known
+                                         ? &stripe->connection_index
+                                         : connection_indices_.find(connections_, header.source);
+  if (found_index == nullptr || connections_[*found_index].incarnation != header.incarnation) {
     ++nic.counters.rejected_packets;
     return;
   }
@@ -95,7 +95,6 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
   complete_writes(nic, index);
   recovery_.track_cumulative_sequence(connection, index, now);
   schedule_connection(index);
-  connections_.try_pack(index);
 }
 
 void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,

@@ -62,7 +62,7 @@ void Sender::open_parity_block(const NicContext& nic, std::uint32_t connection_i
 }
 
 bool Sender::has_ended(const ParityBlock& block) const {
-  const SendConnection connection = connections_.get_copy(block.connection_index);
+  const SendConnection& connection = connections_[block.connection_index];
   return block.next_row == block.row_count || connection.incarnation != block.incarnation ||
          compute_distance(block.end_sequence, connection.writes.get_acknowledged_sequence()) >= 0;
 }
@@ -73,12 +73,12 @@ bool Sender::poll_parity(NicContext& nic, const PathHealth& health, Picoseconds 
   const Profile& profile = *nic.profile;
   std::erase_if(parity_blocks_, [&](const ParityBlock& block) { return has_ended(block); });
   const auto block = std::ranges::find_if(parity_blocks_, [&](const ParityBlock& other) {
-    return !connections_.get_copy(other.connection_index).awaits_route();
+    return !connections_[other.connection_index].awaits_route();
   });
   if (block == parity_blocks_.end()) {
     return false;
   }
-  const SendConnection& connection = connections_.unpack(block->connection_index);
+  const SendConnection& connection = connections_[block->connection_index];
   PlaneMask planes = get_peer_planes(nic, connection.paths, health.get_transmit_planes(nic));
   planes = select_nonempty(planes & ~connection.paths.symptom_runs.get_suspect_planes(), planes);
   const Picoseconds ready_time = nic.ports.find_earliest_idle_time(planes);

@@ -4,12 +4,10 @@ namespace spray::transport {
 
 void Sender::handle_peer_probe(NicContext& nic, PathHealth& health, const PacketHeader& header,
                                std::uint32_t plane, Picoseconds now) {
-  const std::uint32_t* index = connections_.find_index(header.source);
+  const std::uint32_t* index = connection_indices_.find(connections_, header.source);
   detector_.visit([&](auto& detector) {
     if (index != nullptr) {
-      detector.handle_peer_probe({nic, health, connections_.unpack(*index), *index, now}, header,
-                                 plane);
-      connections_.try_pack(*index);
+      detector.handle_peer_probe({nic, health, connections_[*index], *index, now}, header, plane);
     }
     if ((header.flags & HeaderFlags::kRequestsPause) != 0) {
       detector.request_pause(recovery_, *nic.profile, now);
@@ -30,12 +28,12 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     }
     plane = request_plane;
   }
-  const std::uint32_t* index = connections_.find_index(header.source);
+  const std::uint32_t* index = connection_indices_.find(connections_, header.source);
   if (index == nullptr) {
     health.handle_probe_reply(nic, nullptr, header, plane, false, now);
     return;
   }
-  SendConnection& connection = connections_.unpack(*index);
+  SendConnection& connection = connections_[*index];
   ConnectionLiveness& liveness = connection.liveness;
   const bool is_answer = detector_.visit([&](auto& detector) {
     return detector.handle_probe_reply(recovery_, {nic, health, connection, *index, now}, header,
@@ -54,7 +52,6 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     recovery_.track_cumulative_sequence(connection, *index, now);
   }
   schedule_connection(*index);
-  connections_.try_pack(*index);
 }
 
 void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
@@ -64,7 +61,7 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
   ProbeTimers& timers =
       detector_.visit([](auto& detector) -> ProbeTimers& { return detector.get_probe_timers(); });
   while (const std::optional<std::uint32_t> index = timers.poll_expired_connection(now)) {
-    probe_silent_peer({nic, health, connections_.unpack(*index), *index, now});
+    probe_silent_peer({nic, health, connections_[*index], *index, now});
   }
   next_probe_time_ = timers.get_next_deadline();
 }
@@ -73,7 +70,7 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
                                    Picoseconds now) {
   const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
   const std::uint32_t index = stripe.connection_index;
-  SendConnection& connection = connections_.unpack(index);
+  SendConnection& connection = connections_[index];
   if (stripe.incarnation != connection.incarnation) {
     recovery_.discard_stripe(stripe_id);
     return;

@@ -131,7 +131,7 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
 }
 
 void Sender::schedule_connection(std::uint32_t connection_index) {
-  SendConnection& connection = connections_.unpack(connection_index);
+  SendConnection& connection = connections_[connection_index];
   const bool has_losses = connection.flight.has_lost_packets();
   // Behind oversubscribed uplinks a retransmission waits for its turn, or its queue would stand.
   const bool awaits_turn = connection.is_uplink_paced &&
@@ -151,7 +151,7 @@ bool Sender::poll_retransmissions(NicContext& nic, const PathHealth& health,
                                   SendOpportunity& opportunity, Stripe& stripe) {
   while (!retransmission_queue_.is_empty()) {
     const std::uint32_t index = retransmission_queue_[0];
-    SendConnection& connection = connections_.unpack(index);
+    SendConnection& connection = connections_[index];
     const Turn turn = recovery_.find_lost_stripe(connection) == nullptr
                           ? Turn::kBlocked
                           : take_turn(nic, health, index, opportunity, stripe);
@@ -171,7 +171,6 @@ bool Sender::poll_retransmissions(NicContext& nic, const PathHealth& health,
 // their stripe, always on the spine that follows the retired one.
 bool Sender::poll_detour(NicContext& nic, const PathHealth& health, Picoseconds now,
                          Stripe& stripe) {
-  connections_.unpack(detour_connection_index_);
   bool is_sent = false;
   while (detour_planes_ != 0 && !is_sent) {
     SendOpportunity opportunity = {
@@ -192,7 +191,7 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
   std::uint32_t skip_count = 0;
   while (scheduler_.has_queued_connection()) {
     const std::uint32_t index = scheduler_.get_first();
-    SendConnection& connection = connections_.unpack(index);
+    SendConnection& connection = connections_[index];
 
     const Turn turn = take_turn(nic, health, index, opportunity, stripe);
     if (turn == Turn::kWaiting) {

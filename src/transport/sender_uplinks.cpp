@@ -14,7 +14,7 @@ bool Sender::poll_local_peers(NicContext& nic, const PathHealth& health,
        --count) {
     const std::uint32_t index = local_queue_[0];
     local_queue_.pop_front();
-    if (!connections_.unpack(index).writes.has_unsent_packets()) {
+    if (!connections_[index].writes.has_unsent_packets()) {
       connections_[index].is_in_local_queue = false;
       continue;
     }

@@ -17,7 +17,6 @@ struct HeapLinks {
 // and `links`, and all sequences must be within 2^31 of each other.
 class SequenceHeap {
  public:
-  bool operator==(const SequenceHeap&) const = default;
   [[nodiscard]] bool is_empty() const { return root_ == kNoIndex; }
   // The record with the lowest sequence. This and pop_first require !is_empty().
   [[nodiscard]] std::uint32_t get_first_index() const { return root_; }

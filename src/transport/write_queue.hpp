@@ -54,21 +54,10 @@ using WritePool = Pool<QueuedWrite>;
 class WriteQueue {
  public:
   WriteQueue() = default;
-  // A quiescent queue, whose next packet has `sequence`.
-  explicit WriteQueue(std::uint32_t sequence, std::uint32_t current_index = kNoIndex)
-      : oldest_(current_index),
-        current_(current_index),
-        newest_(current_index),
-        next_sequence_(sequence),
-        acknowledged_sequence_(sequence),
-        run_sequence_(sequence) {}
-
-  // Whether the constructor could replace it: it has at most one write, and nothing unacknowledged.
-  [[nodiscard]] bool is_quiescent() const {
-    return !has_unacknowledged_packets() && oldest_ == current_ &&
-           (is_empty() || newest_ == current_) && !is_stopped_ && priority_ == Priority::kNormal;
-  }
-  bool operator==(const WriteQueue&) const = default;
+  explicit WriteQueue(std::uint32_t initial_sequence)
+      : next_sequence_(initial_sequence),
+        acknowledged_sequence_(initial_sequence),
+        run_sequence_(initial_sequence) {}
 
   // Returns the index of the write in `pool`.
   std::uint32_t push(WritePool& pool, const WriteRequest& request, std::uint32_t packet_count);

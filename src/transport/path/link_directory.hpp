@@ -14,8 +14,6 @@ struct PeerLinks {
   std::uint32_t is_single : 1 = 0;
   std::uint16_t digest = 0;
   std::uint16_t handle = 0;  // The LinkCode if `is_single`, and otherwise an index of a leaf.
-
-  bool operator==(const PeerLinks&) const = default;
 };
 
 // The fabric links that their arbiters have retired: on the NIC's own leaf, from their notices, and

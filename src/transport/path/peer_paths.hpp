@@ -30,7 +30,6 @@ class SymptomRuns {
     return next_length;
   }
 
-  bool operator==(const SymptomRuns&) const = default;
   [[nodiscard]] PlaneMask get_suspect_planes() const { return bits_[0] | bits_[1] | bits_[2]; }
 
  private:
@@ -59,7 +58,6 @@ struct PeerPaths {
   bool has_port_entries : 1 = false;         // In the ComponentTable.
   bool has_many_senders : 1 = false;         // More than kFewSenderCount, by the peer's latest ACK.
 
-  bool operator==(const PeerPaths&) const = default;
   void set_verified_route(std::uint32_t plane, std::uint16_t label, bool is_slow) {
     has_verified_route = true;
     replace_verified_route(plane, label, is_slow);

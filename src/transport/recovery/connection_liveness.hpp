@@ -53,7 +53,6 @@ struct ConnectionLiveness {
     }
   }
 
-  bool operator==(const ConnectionLiveness&) const = default;
   [[nodiscard]] bool is_silent() const { return state == State::kSilent; }
   [[nodiscard]] bool is_flapping() const { return fast_probe_count != 0; }
   [[nodiscard]] Picoseconds get_stall_time(Picoseconds now) const {

@@ -7,8 +7,6 @@ namespace spray::transport {
 // A connection's part of a MinRttEstimator.
 struct PeerRtt {
   CompactNumber min_rtt{};  // In picoseconds. Its bits are 0 until the peer has been probed.
-
-  bool operator==(const PeerRtt&) const = default;
 };
 
 // Measures min_rtt: the round trip of a full packet and its ACK without queueing, on the median
