@@ -187,6 +187,15 @@ class IndexHeap {
     return entry;
   }
 
+  // Frees the storage that a burst of entries has left unused.
+  void shrink_storage() {
+    constexpr std::size_t kMinCapacity = 64;
+    if (entries_.capacity() > kMinCapacity && 16 * entries_.size() < entries_.capacity())
+        [[unlikely]] {
+      reallocate_entries();
+    }
+  }
+
   [[nodiscard]] std::size_t get_memory_size() const { return entries_.get_memory_size(); }
 
   template <typename Archive>
@@ -202,6 +211,13 @@ class IndexHeap {
              2;  // No branch.
     }
   };
+
+  [[gnu::noinline]] void reallocate_entries() {
+    FlatArray<Entry> entries;
+    entries.reserve(2 * entries_.size());
+    entries.assign(entries_.begin(), entries_.end());
+    entries_ = std::move(entries);
+  }
 
   FlatArray<Entry> entries_;
 };

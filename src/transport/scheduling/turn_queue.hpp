@@ -49,6 +49,7 @@ class TurnQueue {
 
   Entry pop_first() {
     if (!is_first_ordered()) {
+      unordered_.shrink_storage();
       return unordered_.pop();
     }
     const Entry entry = ordered_[0];
