@@ -12,6 +12,9 @@ namespace {
 
 enum class DrawPurpose : std::uint32_t { kExcess = 0x666f'7201, kProbability, kFailure };
 
+// The NICs take a few steps to use a repaired link fully.
+constexpr int kAftermathStepCount = 2;
+
 // `estimate` for a `quantile` in [0, 1) of a uniform distribution with its variance.
 double get_quantile(const Estimate& estimate, double quantile) {
   return estimate.mean + (quantile - 0.5) * std::sqrt(12 * estimate.variance);
@@ -52,12 +55,7 @@ void Course::add_steps(const StepLoads& loads, std::uint64_t max_count) {
   StepState state{.next_change = kNever};
   if (has_writes) {
     state = tracker.evaluate_step(loads, start_, previous_end_);
-    const std::optional<std::uint32_t> previous_class = std::exchange(
-        previous_class_,
-        state.event > StepEvent::kAftermath ? std::optional(state.leading_class) : std::nullopt);
-    if (state.event == StepEvent::kHealthy && previous_class) {
-      state = {.event = StepEvent::kAftermath, .leading_class = *previous_class};
-    }
+    track_aftermath(state);
   }
   const bool is_healthy = state.event == StepEvent::kHealthy;
   StepRun run{
@@ -102,6 +100,16 @@ void Course::add_steps(const StepLoads& loads, std::uint64_t max_count) {
   }
   step_ += run.count;
   start_ = next_start;
+}
+
+void Course::track_aftermath(StepState& state) {
+  if (state.event > StepEvent::kAftermath) {
+    previous_class_ = state.leading_class;
+    aftermath_step_count_ = kAftermathStepCount;
+  } else if (aftermath_step_count_ != 0) {
+    --aftermath_step_count_;
+    state = {.event = StepEvent::kAftermath, .leading_class = previous_class_};
+  }
 }
 
 Course::KindState& Course::get_kind_state(const StepRecord& step) {
@@ -226,7 +234,7 @@ void Course::restart_job(IdealTracker& tracker, std::uint32_t fault_class,
     // The NICs have forgotten what they knew.
     recent_steps_.clear();
     previous_end_ = Picoseconds{0};
-    previous_class_.reset();
+    aftermath_step_count_ = 0;
     is_uncertain_ = true;
   }
   const auto cost = static_cast<double>(lost_time.count());

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <span>
 
 #include "forecast/timeline.hpp"
@@ -48,6 +47,7 @@ class Course {
 
   // Adds up to `max_count` steps that have `loads`.
   void add_steps(const StepLoads& loads, std::uint64_t max_count);
+  void track_aftermath(StepState& state);
   KindState& get_kind_state(const StepRecord& step);
   // The number of steps before the next failure, if each has that `probability`.
   std::uint64_t draw_success_count(double probability);
@@ -70,7 +70,8 @@ class Course {
   Picoseconds start_{0};
   Picoseconds previous_end_{0};
   Picoseconds resume_time_{0};  // Of the last restart; checkpoints count from here.
-  std::optional<std::uint32_t> previous_class_;  // The leading one, if that step had a fault.
+  std::uint32_t previous_class_ = 0;  // The leading one of the last step with a fault.
+  int aftermath_step_count_ = 0;      // The next steps that its faults may still slow down.
   std::vector<StepRecord> recent_steps_;
   std::uint64_t iteration_count_ = 0;
   bool is_uncertain_ = false;

@@ -16,7 +16,7 @@ namespace spray::forecast {
 // What a step meets, from the mildest to the worst.
 enum class StepEvent : std::uint8_t {
   kHealthy,
-  kAftermath,  // No fault is in effect, but one was in the previous step, or flaps.
+  kAftermath,  // No fault is in effect, but one was in a recent step, or flaps.
   kSteady,     // The NICs have had the chance to learn of every fault.
   kUnnoticed,  // A silent fault has started since the previous step.
   kOnset,      // A fault starts inside the step.

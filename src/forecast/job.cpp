@@ -25,6 +25,21 @@ constexpr double kMaxDrawnWriteCount = 5e7;
 // The chains of one step then take at most about 256 MB.
 constexpr std::uint64_t kMaxChainWriteCount = 4'000'000;
 
+// For the loads of the drawn steps, which every round needs again.
+constexpr std::uint64_t kMaxCacheSize = std::uint64_t{512} << 20;
+
+std::uint64_t estimate_memory_size(const StepLoads& step) {
+  constexpr std::uint64_t kAllocationOverhead = 32;
+  std::uint64_t size = sizeof(metrics::PropagatedBounds) + sizeof(StepLoads);
+  for (const ResourceLoad& load : step.loads) {
+    size += sizeof(load) + load.periods.size() * sizeof(Demand) + 2 * kAllocationOverhead;
+    for (const std::vector<Demand>& demands : load.chain) {
+      size += demands.size() * sizeof(Demand) + 2 * kAllocationOverhead;
+    }
+  }
+  return size;
+}
+
 void merge_adjacent_demands(std::vector<Demand>& demands, std::size_t group_size) {
   std::vector<Demand> groups((demands.size() + group_size - 1) / group_size);
   for (std::size_t index = 0; index < demands.size(); ++index) {
@@ -86,6 +101,9 @@ Job::Job(StreamedScenario streamed, std::uint32_t thread_count)
   }
   find_fault_types();
   drawn_step_count_ = count_drawn_steps();
+  cached_loads_.resize(std::min(
+      drawn_step_count_, kMaxCacheSize / estimate_memory_size(get_pattern_loads(get_pattern(0)))));
+  compute_drawn_loads(0, cached_loads_);
 }
 
 void Job::find_fault_types() {
@@ -163,6 +181,23 @@ StepLoads Job::compute_loads(std::uint64_t step, std::uint32_t thread_count) con
   }
   std::ranges::sort(result.loads, {}, get_load_key);
   return result;
+}
+
+void Job::compute_drawn_loads(std::uint64_t first_step, std::span<StepLoads> loads) const {
+  cluster::run_in_parallel(loads.size(), thread_count_, [&](std::size_t index) {
+    loads[index] = compute_loads(first_step + index, /*thread_count=*/1);
+  });
+}
+
+std::span<const StepLoads> Job::get_drawn_loads(std::uint64_t step,
+                                                std::vector<StepLoads>& buffer) const {
+  constexpr std::uint64_t kBatchSize = 256;
+  if (step < cached_loads_.size()) {
+    return std::span(cached_loads_).subspan(step, std::min(kBatchSize, cached_loads_.size() - step));
+  }
+  buffer.resize(std::min({kBatchSize, drawn_step_count_ - step, cached_loads_.size() + 1}));
+  compute_drawn_loads(step, buffer);
+  return buffer;
 }
 
 std::vector<ResourceLoad> Job::compute_connection_loads(const StepLoads& loads,

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "analysis/metrics/ideal_time.hpp"
@@ -60,7 +61,8 @@ class Job {
   // The steps below this index are cheap enough to have loads of their own draws. Any other has
   // those of its pattern, and the samples correct the difference.
   [[nodiscard]] std::uint64_t get_drawn_step_count() const { return drawn_step_count_; }
-  [[nodiscard]] StepLoads compute_loads(std::uint64_t step, std::uint32_t thread_count) const;
+  // Of some consecutive drawn steps from `step` on. The result may refer to `buffer`.
+  std::span<const StepLoads> get_drawn_loads(std::uint64_t step, std::vector<StepLoads>& buffer) const;
   // Of the connections from `source`, ordered by destination.
   [[nodiscard]] std::vector<metrics::ResourceLoad> compute_connection_loads(const StepLoads& loads,
                                                                             NicId source) const;
@@ -71,6 +73,9 @@ class Job {
 
  private:
   void find_fault_types();
+  [[nodiscard]] StepLoads compute_loads(std::uint64_t step, std::uint32_t thread_count) const;
+  // Fills `loads`, from `first_step` on.
+  void compute_drawn_loads(std::uint64_t first_step, std::span<StepLoads> loads) const;
   [[nodiscard]] std::uint64_t count_drawn_steps() const;
 
   StreamedScenario streamed_;
@@ -80,6 +85,7 @@ class Job {
   std::vector<std::uint32_t> fault_types_;     // By class.
   std::vector<std::uint32_t> step_intervals_;  // The distinct values of `every` above 1.
   std::uint64_t drawn_step_count_ = 0;
+  std::vector<StepLoads> cached_loads_;  // Of the first drawn steps.
   double max_connection_size_;  // In one step; an upper bound.
   mutable std::mutex mutex_;
   mutable std::map<BlockPattern, StepLoads> pattern_loads_;

@@ -21,9 +21,17 @@ constexpr double kMinStratumImportance = 0.04;
 // long step, what they then learn is a small part of the loss.
 constexpr std::size_t kWarmUpCount = 2;
 constexpr int kLongStepRoundTripCount = 256;
+// The warm-up grows by one for this many drawn steps, so that its error falls with the samples'.
+constexpr std::uint64_t kStepsPerFurtherWarmUp = 100;
+// The deviation that a warm-up of one step leaves in a stratum's mean: a share of that mean, but at
+// most some round trips. It falls in proportion to the warm-up.
+constexpr double kHistoryErrorShare = 0.3;
+constexpr double kMaxHistoryErrorRoundTripCount = 2;
 // Measured steps that share one warm-up.
 constexpr std::size_t kControlStepCount = 6;
-constexpr std::size_t kSteadyStepCount = 1;
+constexpr std::size_t kMeasuredStepCount = 3;
+// Between the steps of one sample and stratum, which mostly meet the same faults.
+constexpr double kStepCorrelation = 0.5;
 
 // The prior of a stratum's variance: its weight, and its parts from the guess and from the mean.
 constexpr double kPriorValueCount = 1.5;
@@ -35,19 +43,6 @@ constexpr double kUnsampledVarianceFactor = 2;
 double convert_time(Picoseconds time) { return static_cast<double>(time.count()); }
 
 double square(double value) { return value * value; }
-
-double compute_mean(std::span<const double> values) {
-  return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
-}
-
-double sum_squared_deviations(std::span<const double> values) {
-  double sum = 0.0;
-  const double mean = values.empty() ? 0.0 : compute_mean(values);
-  for (const double value : values) {
-    sum += square(value - mean);
-  }
-  return sum;
-}
 
 StepKind get_control_kind(BlockPattern pattern) { return {.pattern = pattern}; }
 
@@ -66,7 +61,7 @@ double guess_deviation(const Job& job, StepEvent event, double ideal_time, doubl
     case StepEvent::kHealthy:
       return noise;
     case StepEvent::kAftermath:
-      return noise + 0.2 * round_trip;
+      return noise + 0.1 * round_trip;
     case StepEvent::kSteady:
       return 2 * noise + 0.4 * round_trip + 0.1 * overrun;
     case StepEvent::kUnnoticed:
@@ -92,6 +87,25 @@ StepCost guess_cost(const StepKind& kind, Picoseconds ideal_time) {
   return {.healthy_excess = {healthy_excess, square(healthy_excess) / 3},
           .excess = {},
           .failure_probability = {kind.event == StepEvent::kFailure ? 1.0 : 0.0}};
+}
+
+void Strata::WeightedValues::add_value(double value, double value_weight) {
+  values.emplace_back(value, value_weight);
+  weight += value_weight;
+  weighted_sum += value_weight * value;
+}
+
+double Strata::WeightedValues::sum_squared_deviations() const {
+  double sum = 0.0;
+  for (const auto& [value, value_weight] : values) {
+    sum += value_weight * square(value - get_mean());
+  }
+  return sum;
+}
+
+double Strata::StepGroup::get_weight() const {
+  const auto count = static_cast<double>(positions.size());
+  return count / (1 + (count - 1) * kStepCorrelation);
 }
 
 Strata::Strata(const Job& job, const Timeline& timeline) : job_(&job) {
@@ -152,12 +166,12 @@ std::optional<std::size_t> Strata::find_stratum(const StepKind& kind) const {
 
 const Strata::Stratum* Strata::find_control(BlockPattern pattern) const {
   const std::optional<std::size_t> index = find_stratum(get_control_kind(pattern));
-  return index && !strata_[*index].excesses.empty() ? &strata_[*index] : nullptr;
+  return index && !strata_[*index].excesses.values.empty() ? &strata_[*index] : nullptr;
 }
 
 double Strata::get_healthy_excess(BlockPattern pattern) const {
   const Stratum* const control = find_control(pattern);
-  return control == nullptr ? 0.0 : compute_mean(control->excesses);
+  return control == nullptr ? 0.0 : control->excesses.get_mean();
 }
 
 std::vector<double> Strata::count_steps(const Timeline& timeline) const {
@@ -174,7 +188,7 @@ std::vector<double> Strata::count_steps(const Timeline& timeline) const {
 // A few values often agree by chance, so a prior counts as further ones. A large mean implies a
 // large deviation, since some steps of the stratum may escape its fault.
 double Strata::estimate_variance(const Stratum& stratum) const {
-  const auto count = static_cast<double>(stratum.excesses.size());
+  const auto count = static_cast<double>(stratum.excesses.values.size());
   if (count == 0) {
     return square(stratum.prior_deviation);
   }
@@ -182,9 +196,9 @@ double Strata::estimate_variance(const Stratum& stratum) const {
   if (const Stratum* const control = find_control(stratum.pattern);
       control != nullptr && !stratum.is_control) {
     prior_variance += square(kPriorVariation *
-                             (compute_mean(stratum.excesses) - compute_mean(control->excesses)));
+                             (stratum.excesses.get_mean() - control->excesses.get_mean()));
   }
-  return (sum_squared_deviations(stratum.excesses) + kPriorValueCount * prior_variance) /
+  return (stratum.excesses.sum_squared_deviations() + kPriorValueCount * prior_variance) /
          (count - 1 + kPriorValueCount);
 }
 
@@ -192,7 +206,7 @@ const Candidate* Strata::find_next_candidate(std::size_t index) const {
   const Stratum& stratum = strata_[index];
   // A shifted low-discrepancy sequence: each draw is uniform, and together they are spread out.
   double position =
-      get_van_der_corput_value(stratum.drawn_steps.size()) +
+      get_van_der_corput_value(stratum.drawn_count) +
       convert_to_unit_interval(hash_values(job_->get_scenario().seed, kSampleDraws, index));
   position -= std::floor(position);
   position *= std::accumulate(
@@ -222,14 +236,19 @@ std::optional<Sample> Strata::make_next_sample(std::size_t index) const {
   const StepRecord& last = steps.back();
   const bool is_long = last.ideal_time > kLongStepRoundTripCount *
                                              job_->get_scenario().fabric.get_unloaded_round_trip();
-  std::size_t warm_up_count = is_long ? 1 : kWarmUpCount;
-  const std::size_t max_measured_count = is_long                                 ? 1
-                                         : stratum.is_control                    ? kControlStepCount
-                                         : last.kind.event == StepEvent::kSteady ? kSteadyStepCount
-                                                                                 : 1;
+  std::size_t warm_up_count = std::min((is_long ? 1 : kWarmUpCount) + drawn_step_count_ / kStepsPerFurtherWarmUp,
+ Candidate::kMaxStepCount - kMeasuredStepCount);
+  const std::size_t max_measured_count =
+      is_long ? 1 : (stratum.is_control ? kControlStepCount : kMeasuredStepCount);
+  // The steps before it are measured too while they have faults, since their warm-up is paid for.
+  // Only the last step's start is exact, and the events from kOnset on depend on that.
+  const auto is_measurable = [&](const StepRecord& step) {
+    return stratum.is_control ||
+           (step.kind.event != StepEvent::kHealthy && step.kind.event < StepEvent::kOnset);
+  };
   std::size_t measured_count = 1;
   while (measured_count < max_measured_count && measured_count + warm_up_count < steps.size() &&
-         (stratum.is_control || steps[steps.size() - 1 - measured_count].kind == last.kind)) {
+         is_measurable(steps[steps.size() - 1 - measured_count])) {
     ++measured_count;
   }
   warm_up_count = std::min(warm_up_count, steps.size() - measured_count);
@@ -237,70 +256,98 @@ std::optional<Sample> Strata::make_next_sample(std::size_t index) const {
   return Sample{{selection.begin(), selection.end()}, warm_up_count, stratum.is_control};
 }
 
+std::vector<Strata::StepGroup> Strata::group_steps(const Sample& sample) const {
+  std::vector<StepGroup> groups;
+  for (std::size_t position = sample.warm_up_count; position < sample.steps.size(); ++position) {
+    const StepKind& kind = sample.steps[position].kind;
+    const std::optional<std::size_t> index =
+        find_stratum(sample.is_control ? get_control_kind(kind.pattern) : kind);
+    if (!index) {
+      continue;
+    }
+    const auto group = std::ranges::find(groups, *index, &StepGroup::stratum);
+    if (sample.is_control || group == groups.end()) {
+      groups.push_back({*index, {position}});
+    } else {
+      group->positions.push_back(position);
+    }
+  }
+  return groups;
+}
+
+double Strata::compute_gain(const Sample& sample, std::span<const double> step_counts,
+                            std::span<const double> weights) const {
+  std::map<std::size_t, double> added_weights;
+  for (const StepGroup& group : group_steps(sample)) {
+    added_weights[group.stratum] += group.get_weight();
+  }
+  double gain = 0.0;
+  for (const auto& [index, added_weight] : added_weights) {
+    const double weight = weights[index];
+    gain += square(step_counts[index]) * estimate_variance(strata_[index]) *
+            (weight == 0 ? kUnsampledVarianceFactor : 1 / weight - 1 / (weight + added_weight));
+  }
+  return gain / static_cast<double>(sample.steps.size());
+}
+
 std::vector<Sample> Strata::draw_samples(const Timeline& timeline, std::uint64_t step_budget) {
   const std::vector<double> step_counts = count_steps(timeline);
-  std::vector<double> value_counts;
-  std::vector<std::optional<Sample>> next_samples;
-  for (std::size_t index = 0; index < strata_.size(); ++index) {
-    value_counts.push_back(static_cast<double>(strata_[index].excesses.size()));
-    next_samples.push_back(make_next_sample(index));
+  std::vector<double> weights;
+  for (const Stratum& stratum : strata_) {
+    weights.push_back(stratum.excesses.weight);
   }
-  const auto count_values = [](const Sample& sample) {
-    return static_cast<double>(sample.is_control ? sample.steps.size() - sample.warm_up_count : 1);
-  };
-  // The variance that the next sample removes, for each of its steps.
-  const auto compute_gain = [&](std::size_t index) {
-    if (!next_samples[index]) {
-      return 0.0;
-    }
-    const double count = value_counts[index];
-    const double share = count == 0 ? kUnsampledVarianceFactor
-                                    : 1 / count - 1 / (count + count_values(*next_samples[index]));
-    return square(step_counts[index]) * estimate_variance(strata_[index]) * share /
-           static_cast<double>(next_samples[index]->steps.size());
-  };
   std::vector<Sample> samples;
   while (true) {
     std::size_t best = 0;
-    for (std::size_t index = 1; index < strata_.size(); ++index) {
-      best = compute_gain(index) > compute_gain(best) ? index : best;
+    double best_gain = 0.0;
+    for (std::size_t index = 0; index < strata_.size(); ++index) {
+      const std::optional<Sample> sample = make_next_sample(index);
+      if (const double gain = sample ? compute_gain(*sample, step_counts, weights) : 0.0;
+          gain > best_gain) {
+        best = index;
+        best_gain = gain;
+      }
     }
-    const bool is_useful = compute_gain(best) > 0.0;
     // A stratum's values mean nothing without those of its control.
     if (const std::size_t control = *find_stratum(get_control_kind(strata_[best].pattern));
-        value_counts[control] == 0) {
+        weights[control] == 0) {
       best = control;
-    } else if (!is_useful) {
+    } else if (best_gain == 0.0) {
       return samples;
     }
-    if (next_samples[best]->steps.size() > step_budget) {
+    Sample sample = make_next_sample(best).value();
+    if (sample.steps.size() > step_budget) {
       return samples;
     }
-    step_budget -= next_samples[best]->steps.size();
-    value_counts[best] += count_values(*next_samples[best]);
-    strata_[best].drawn_steps.insert(next_samples[best]->steps.back().index);
-    samples.push_back(*std::exchange(next_samples[best], make_next_sample(best)));
+    step_budget -= sample.steps.size();
+    ++strata_[best].drawn_count;
+    drawn_step_count_ += sample.steps.size();
+    for (const StepGroup& group : group_steps(sample)) {
+      weights[group.stratum] += group.get_weight();
+      for (const std::size_t position : group.positions) {
+        strata_[group.stratum].drawn_steps.insert(sample.steps[position].index);
+      }
+    }
+    samples.push_back(std::move(sample));
   }
 }
 
 void Strata::add_results(const Sample& sample, std::span<const sweep::StepResult> results) {
-  std::vector<double> excesses;
-  double failure_count = 0.0;
-  for (std::size_t index = sample.warm_up_count; index < sample.steps.size(); ++index) {
-    const StepRecord& step = sample.steps[index];
-    const sweep::StepResult& result = results[index];
-    const double excess = convert_time(result.slowest_time - result.fault_free_ideal_time);
-    if (!sample.is_control) {
-      excesses.push_back(excess - convert_time(step.overrun));
+  for (const StepGroup& group : group_steps(sample)) {
+    double excess = 0.0;
+    double failure_count = 0.0;
+    for (const std::size_t position : group.positions) {
+      const sweep::StepResult& result = results[position];
+      excess += convert_time(result.slowest_time - result.fault_free_ideal_time -
+                             (sample.is_control ? Picoseconds{0} : sample.steps[position].overrun));
       failure_count += result.has_failed ? 1 : 0;
-    } else if (const auto control = find_stratum(get_control_kind(step.kind.pattern))) {
-      strata_[*control].excesses.push_back(excess);
     }
-  }
-  if (!sample.is_control) {
-    Stratum& stratum = strata_[*find_stratum(sample.steps.back().kind)];
-    stratum.excesses.push_back(compute_mean(excesses));
-    stratum.failure_shares.push_back(failure_count / static_cast<double>(excesses.size()));
+    const auto count = static_cast<double>(group.positions.size());
+    Stratum& stratum = strata_[group.stratum];
+    stratum.excesses.add_value(excess / count, group.get_weight());
+    stratum.warm_up_inverses.add_value(1.0 / static_cast<double>(std::max<std::size_t>(sample.warm_up_count, 1)),
+                                       group.get_weight());
+    stratum.failure_shares.add_value(failure_count / count, group.get_weight());
   }
 }
 
@@ -311,22 +358,22 @@ StepCost Strata::estimate_cost(const StepKind& kind, Picoseconds ideal_time) con
     return cost;
   }
   const auto estimate_mean = [&](const Stratum& stratum) {
-    return Estimate{compute_mean(stratum.excesses),
-                    estimate_variance(stratum) / static_cast<double>(stratum.excesses.size())};
+    return Estimate{stratum.excesses.get_mean(),
+                    estimate_variance(stratum) / stratum.excesses.weight};
   };
   cost.healthy_excess = estimate_mean(*control);
   // The courses draw from a bounded range, which has to include the tails.
   cost.healthy_excess.variance *= 2;
   const std::optional<std::size_t> index = find_stratum(kind);
-  if (kind.event == StepEvent::kHealthy || !index || strata_[*index].excesses.empty()) {
+  if (kind.event == StepEvent::kHealthy || !index || strata_[*index].excesses.values.empty()) {
     return cost;
   }
   const Stratum& stratum = strata_[*index];
   cost.excess = estimate_mean(stratum);
   cost.excess.mean -= cost.healthy_excess.mean;
-  const double probability = compute_mean(stratum.failure_shares);
+  const double probability = stratum.failure_shares.get_mean();
   cost.failure_probability = {probability, probability * (1 - probability) /
-                                               static_cast<double>(stratum.failure_shares.size())};
+                                               stratum.failure_shares.weight};
   return cost;
 }
 
@@ -337,7 +384,7 @@ CostModel Strata::make_cost_model() const {
                   std::vector<double>(job_->get_classes().size())};
   std::vector<std::size_t> value_counts(model.type_excesses.size());
   for (const auto& [kind, index] : indices_) {
-    const std::size_t count = strata_[index].excesses.size();
+    const std::size_t count = strata_[index].excesses.values.size();
     if (kind.event == StepEvent::kSteady && kind.fault_type != kPooledType &&
         count > value_counts[kind.fault_type]) {
       value_counts[kind.fault_type] = count;
@@ -347,19 +394,34 @@ CostModel Strata::make_cost_model() const {
   return model;
 }
 
+// The transport's memory can err in one direction for all strata, so their deviations add up.
+double Strata::compute_history_deviation(std::span<const double> step_counts) const {
+  const double max_deviation = kMaxHistoryErrorRoundTripCount *
+                               convert_time(job_->get_scenario().fabric.get_unloaded_round_trip());
+  double deviation = 0.0;
+  for (std::size_t index = 0; index < strata_.size(); ++index) {
+    if (const Stratum& stratum = strata_[index]; !stratum.excesses.values.empty()) {
+      const double excess = stratum.excesses.get_mean() - get_healthy_excess(stratum.pattern);
+      deviation += step_counts[index] * stratum.warm_up_inverses.get_mean() *
+                   std::min(kHistoryErrorShare * std::abs(excess), max_deviation);
+    }
+  }
+  return deviation;
+}
+
 // The degrees of freedom are those of Welch and Satterthwaite.
 SamplingError Strata::compute_error(const Timeline& timeline) const {
   const std::vector<double> step_counts = count_steps(timeline);
-  double variance = 0.0;
+  double variance = square(compute_history_deviation(step_counts));
   double divisor = 0.0;
   for (std::size_t index = 0; index < strata_.size(); ++index) {
-    const auto count = static_cast<double>(strata_[index].excesses.size());
+    const auto count = static_cast<double>(strata_[index].excesses.values.size());
     const double part = square(step_counts[index]) * estimate_variance(strata_[index]) *
-                        (count == 0 ? kUnsampledVarianceFactor : 1 / count);
+                        (count == 0 ? kUnsampledVarianceFactor : 1 / strata_[index].excesses.weight);
     variance += part;
     divisor += square(part) / (count + 2);
   }
-  return {variance, variance == 0.0 ? 1.0 : square(variance) / divisor};
+  return {variance, divisor == 0.0 ? 1.0 : square(variance) / divisor};
 }
 
 }  // namespace spray::forecast

@@ -42,25 +42,52 @@ class Strata {
   [[nodiscard]] double get_healthy_excess(BlockPattern pattern) const;
 
  private:
+  // A value is a control's step, or the mean of another sample's steps in one stratum. Its weight
+  // is the number of independent steps that it is worth.
+  struct WeightedValues {
+    std::vector<std::pair<double, double>> values;  // With their weights.
+    double weight = 0.0;
+    double weighted_sum = 0.0;
+
+    void add_value(double value, double value_weight);
+    [[nodiscard]] double get_mean() const { return weighted_sum / weight; }
+    [[nodiscard]] double sum_squared_deviations() const;
+  };
+
+  // The measured steps of a sample that give one value.
+  struct StepGroup {
+    std::size_t stratum;
+    std::vector<std::size_t> positions;  // In Sample::steps.
+
+    [[nodiscard]] double get_weight() const;
+  };
+
   struct Stratum {
     BlockPattern pattern = 0;
     bool is_control = false;  // The healthy steps of `pattern`, which all others are compared with.
     double prior_deviation = 0.0;
     std::vector<Candidate> candidates{};    // Similar ones are adjacent.
-    std::set<std::uint64_t> drawn_steps{};  // The last index of each sample.
-    // For each sample, or each step of a control: the mean time beyond the ideal one with faults.
-    std::vector<double> excesses{};
-    std::vector<double> failure_shares{};
+    std::set<std::uint64_t> drawn_steps{};  // The indices of the measured steps.
+    std::uint64_t drawn_count = 0;
+    WeightedValues excesses{};  // The time beyond the ideal one with faults.
+    WeightedValues failure_shares{};
+    WeightedValues warm_up_inverses{};
   };
 
   void add_candidates(std::size_t index, const KindTotals& totals, double prior_deviation);
   [[nodiscard]] std::optional<std::size_t> find_stratum(const StepKind& kind) const;
   [[nodiscard]] const Stratum* find_control(BlockPattern pattern) const;
+  [[nodiscard]] std::vector<StepGroup> group_steps(const Sample& sample) const;
   // By stratum: the steps whose loss depends on its mean.
   [[nodiscard]] std::vector<double> count_steps(const Timeline& timeline) const;
-  // Of the next value of `stratum`.
+  // Of one step of `stratum`.
   [[nodiscard]] double estimate_variance(const Stratum& stratum) const;
+  [[nodiscard]] double compute_history_deviation(std::span<const double> step_counts) const;
   [[nodiscard]] StepCost estimate_cost(const StepKind& kind, Picoseconds ideal_time) const;
+  // The variance that `sample` removes from the lost time, for each of its steps. `step_counts` and
+  // `weights`, of the values so far, are by stratum.
+  [[nodiscard]] double compute_gain(const Sample& sample, std::span<const double> step_counts,
+                                    std::span<const double> weights) const;
   // These return nothing once every candidate of stratum `index` has been drawn.
   [[nodiscard]] const Candidate* find_next_candidate(std::size_t index) const;
   [[nodiscard]] std::optional<Sample> make_next_sample(std::size_t index) const;
@@ -68,6 +95,7 @@ class Strata {
   const Job* job_;
   std::vector<Stratum> strata_;
   std::map<StepKind, std::size_t> indices_;  // Into `strata_`.
+  std::uint64_t drawn_step_count_ = 0;
 };
 
 }  // namespace spray::forecast

@@ -19,7 +19,7 @@ constexpr std::size_t kWorstIncidentCount = 20;
 
 // In units of Course::get_work_count, which take about a microsecond each. The further courses get
 // the first; one course is refused above the second.
-constexpr std::uint64_t kCourseWorkBudget = 1'000'000;
+constexpr std::uint64_t kCourseWorkBudget = 300'000;
 constexpr double kMaxCourseWork = 1e9;
 constexpr std::uint64_t kMinCourseCount = 3;
 constexpr std::uint64_t kMaxCourseCount = 255;
@@ -39,7 +39,6 @@ void check_work(const Job& job, const Course& course) {
 // The courses advance together, so that they share the loads of each drawn step.
 void run_courses(const Job& job, std::deque<Course>& courses,
                  const std::function<void(double)>& handle_progress) {
-  constexpr std::uint64_t kBatchStepCount = 256;
   constexpr std::int64_t kSliceCount = 1000;
   const auto advance_courses = [&](std::uint64_t end_step, Picoseconds end_time,
                                    std::span<const StepLoads> loads) {
@@ -53,15 +52,12 @@ void run_courses(const Job& job, std::deque<Course>& courses,
   const auto get_min_time = [&] {
     return std::ranges::min_element(courses, {}, &Course::get_time)->get_time();
   };
-  std::vector<StepLoads> loads;
+  std::vector<StepLoads> buffer;
   for (std::uint64_t step = 0;
-       step < job.get_drawn_step_count() && get_min_time() < job.get_duration();
-       step += loads.size()) {
-    loads.resize(std::min(kBatchStepCount, job.get_drawn_step_count() - step));
-    cluster::run_in_parallel(loads.size(), job.get_thread_count(), [&](std::size_t index) {
-      loads[index] = job.compute_loads(step + index, /*thread_count=*/1);
-    });
-    advance_courses(step + loads.size(), kNever, loads);
+       step < job.get_drawn_step_count() && get_min_time() < job.get_duration();) {
+    const std::span<const StepLoads> loads = job.get_drawn_loads(step, buffer);
+    step += loads.size();
+    advance_courses(step, kNever, loads);
   }
   for (Picoseconds time = get_min_time(); time < job.get_duration(); time = get_min_time()) {
     advance_courses(UINT64_MAX, time + job.get_duration() / kSliceCount + Picoseconds{1}, {});
