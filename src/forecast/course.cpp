@@ -37,7 +37,10 @@ Course::Course(const Job& job, const CostModel& costs, std::uint64_t index,
 
 void Course::advance_steps(std::uint64_t end_step, Picoseconds end_time,
                            std::span<const StepLoads> drawn_loads) {
-  while (step_ < end_step && start_ < std::min(end_time, job_->get_duration())) {
+  constexpr std::uint64_t kMaxIterationCount = 100'000;
+  const std::uint64_t end_iteration = iteration_count_ + kMaxIterationCount;
+  while (step_ < end_step && start_ < std::min(end_time, job_->get_duration()) &&
+         iteration_count_ < end_iteration) {
     if (drawn_loads.empty()) {
       add_steps(job_->get_pattern_loads(job_->get_pattern(step_)), job_->count_equal_steps(step_));
     } else {

@@ -15,8 +15,8 @@ class Course {
   // The references must outlive the object. It keeps up to twice `candidate_count` of each kind.
   Course(const Job& job, const CostModel& costs, std::uint64_t index, std::size_t candidate_count);
 
-  // Adds steps until one has the index `end_step` or would start at `end_time`. `drawn_loads` are
-  // those of the consecutive steps before `end_step`, if the job has any for them.
+  // Adds steps until one has the index `end_step` or would start at `end_time`, or for a bounded
+  // amount of work. `drawn_loads` are those of the consecutive steps before `end_step`, if the job has any for them.
   void advance_steps(std::uint64_t end_step, Picoseconds end_time,
                      std::span<const StepLoads> drawn_loads);
 

@@ -28,7 +28,7 @@ void check_work(const Job& job, const Course& course) {
   const auto work = static_cast<double>(course.get_work_count());
   const double share = static_cast<double>(course.get_time().count()) /
                        static_cast<double>(job.get_duration().count());
-  if (work > kMaxCourseWork / 20 && work > kMaxCourseWork * share) {
+  if (work > kMaxCourseWork / 200 && work > kMaxCourseWork * share) {
     throw InputError(fmt::format(
         "the timeline needs about {:.2g} evaluations, above the limit of {:.0e}; shorten "
         "--duration, or lower the rates of flaps and of faults on planes and spines",
