@@ -36,7 +36,7 @@ class Comparison:
 def run_spray(binary: Path, *arguments: str | Path) -> None:
     command = [binary, *arguments, "--overwrite", "--threads=1"]
     result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-    if result.returncode > 1:
+    if result.returncode not in (0, 1):
         raise RuntimeError(f"{command} ended with status {result.returncode}: {result.stderr}")
 
 

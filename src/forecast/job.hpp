@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -50,6 +51,10 @@ class Job {
   // The first class whose faults differ from those of `fault_class` only in place and time.
   [[nodiscard]] std::uint32_t get_fault_type(std::uint32_t fault_class) const {
     return fault_types_[fault_class];
+  }
+  // The data packets that a NIC sends in a step with all blocks, on average; positive.
+  [[nodiscard]] double get_nic_packet_count() const {
+    return std::max(plan_.get_packet_count(), 1.0) / get_scenario().fabric.get_nic_count();
   }
   [[nodiscard]] Picoseconds get_duration() const { return streamed_.duration; }
   [[nodiscard]] std::uint32_t get_thread_count() const { return thread_count_; }

@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "base/error.hpp"
 #include "forecast/incident_stream.hpp"
 #include "scenario/limits.hpp"
+#include "transport/recovery/loss_recovery.hpp"
 
 namespace spray::forecast {
 namespace {
@@ -44,40 +46,104 @@ ClassifiedIncident skip_earlier_flaps(ClassifiedIncident incident, Picoseconds t
   return incident;
 }
 
+// The NICs remember a loss for far longer than a warm-up, and send more parity meanwhile. So the
+// first step of a sample replays the latest faults of that time that lose packets all along.
+constexpr std::size_t kMaxReplayedCount = 16;
+
+bool is_replayable(const Fault& fault) {
+  return fault.kind == FaultKind::kDrop || fault.kind == FaultKind::kCorrupt ||
+         fault.kind == FaultKind::kFlap;
+}
+
+// Collects the faults of one sample.
+class FaultCollector {
+ public:
+  FaultCollector(const Job& job, Sample& sample)
+      : sample_(&sample),
+        start_time_(get_start_time(sample)),
+        min_end_time_(start_time_ - job.get_scenario().fabric.signal_delay),
+        history_start_(min_end_time_) {
+    // A replay needs a further step to subside.
+    if (sample.warm_up_count > 1) {
+      const double step_count = transport::LossRecovery::kLossyPacketCount / job.get_nic_packet_count();
+      history_start_ -= Picoseconds{static_cast<std::int64_t>(
+          std::min(step_count * static_cast<double>(get_step_period(sample).count()),
+                   static_cast<double>(start_time_.count())))};
+    }
+  }
+
+  // Only a fault that ends after the first and starts before the second time matters.
+  [[nodiscard]] Picoseconds get_history_start() const { return history_start_; }
+  [[nodiscard]] Picoseconds get_end() const { return get_end_time(*sample_); }
+
+  // Call in the order of the start times.
+  void add_incident(const ClassifiedIncident& incident) {
+    if (incident.fault.start >= get_end()) {
+      return;
+    }
+    if (incident.fault.end > min_end_time_) {
+      skip_earlier_flaps(incident, min_end_time_).append_faults(sample_->faults);
+    } else if (is_replayable(incident.fault)) {
+      history_.push_back(incident);
+    }
+    if (history_.size() > kMaxReplayedCount) {
+      history_.pop_front();
+    }
+    if (sample_->faults.size() > kMaxFaultCount) {
+      throw InputError(fmt::format("step {} meets more than the limit of {} faults",
+                                   sample_->steps.back().index, kMaxFaultCount));
+    }
+  }
+
+  // The flaps take turns with one outage each, so that together they cut no NIC off.
+  void replay_history() {
+    const Picoseconds duration = std::max(sample_->steps.front().ideal_time, Picoseconds{kMaxReplayedCount});
+    for (std::int64_t index = 0; ClassifiedIncident & incident : history_) {
+      Fault& fault = incident.fault;
+      fault.start = start_time_;
+      fault.end = start_time_ + duration;
+      if (fault.kind == FaultKind::kFlap) {
+        fault.kind = FaultKind::kDown;
+        fault.period = fault.down_time = Picoseconds{0};
+        fault.start += duration / std::ssize(history_) * index++;
+        fault.end = fault.start + duration / std::ssize(history_);
+      }
+      incident.append_faults(sample_->faults);
+    }
+  }
+
+ private:
+  Sample* sample_;
+  Picoseconds start_time_;
+  Picoseconds min_end_time_;  // Of a fault that the sample's NICs can notice.
+  Picoseconds history_start_;
+  std::deque<ClassifiedIncident> history_;
+};
+
 }  // namespace
 
 void assign_faults(const Job& job, std::span<Sample> samples) {
-  std::vector<Sample*> remaining_samples;
+  std::vector<FaultCollector> collectors;
   for (Sample& sample : samples) {
     if (!sample.is_control) {
-      remaining_samples.push_back(&sample);
+      collectors.emplace_back(job, sample);
     }
   }
-  std::ranges::sort(remaining_samples, std::greater{},
-                    [](const Sample* sample) { return get_start_time(*sample); });
-  const Picoseconds signal_delay = job.get_scenario().fabric.signal_delay;
-  IncidentStream stream(job.get_classes());
-  while (!remaining_samples.empty() && stream.get_next_start() != kNever) {
+  std::ranges::sort(collectors, {}, &FaultCollector::get_history_start);
+  std::span<FaultCollector> remaining = collectors;
+  for (IncidentStream stream(job.get_classes());
+       !remaining.empty() && stream.get_next_start() != kNever;) {
     const ClassifiedIncident incident = stream.pop_incident();
-    while (!remaining_samples.empty() &&
-           get_end_time(*remaining_samples.back()) <= incident.fault.start) {
-      remaining_samples.pop_back();
+    for (auto collector = remaining.begin();
+         collector != remaining.end() && collector->get_history_start() < incident.fault.end;
+         ++collector) {
+      collector->add_incident(incident);
     }
-    for (auto entry = remaining_samples.rbegin();
-         entry != remaining_samples.rend() &&
-         get_start_time(**entry) - signal_delay < incident.fault.end;
-         ++entry) {
-      Sample& sample = **entry;
-      if (incident.fault.start < get_end_time(sample)) {
-        skip_earlier_flaps(incident, get_start_time(sample) - signal_delay)
-            .append_faults(sample.faults);
-      }
-      if (sample.faults.size() > kMaxFaultCount) {
-        throw InputError(fmt::format("step {} meets more than the limit of {} faults",
-                                     sample.steps.back().index, kMaxFaultCount));
-      }
+    if (remaining.front().get_end() <= incident.fault.start) {
+      remaining = remaining.subspan(1);
     }
   }
+  std::ranges::for_each(collectors, &FaultCollector::replay_history);
 }
 
 Scenario make_sample_scenario(const Job& job, const Sample& sample) {

@@ -5,8 +5,6 @@
 namespace spray::transport {
 namespace {
 
-constexpr std::uint64_t kLossyPacketCount = 100'000;
-
 // Calls `visit` with each SentRoute that carries one of `members`.
 template <typename Visitor>
 void visit_routes(const SentStripe& stripe, MemberMask members, Visitor visit) {

@@ -141,6 +141,7 @@ class LossRecovery {
   // Whether a route has lately lost a packet.
   [[nodiscard]] bool has_recent_fault(Picoseconds now) const { return now < fault_end_time_; }
   // Whether a loss was confirmed, by the packets that were sent since. Idle time does not end it.
+  static constexpr std::uint64_t kLossyPacketCount = 100'000;
   [[nodiscard]] bool is_lossy(const NicContext& nic) const {
     return nic.counters.data_packets < lossy_end_count_;
   }
