@@ -13,6 +13,7 @@
 #include "forecast/output.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/quantity.hpp"
+#include "scenario/text.hpp"
 #include "scenario/warnings.hpp"
 #include "store/names.hpp"
 
@@ -103,6 +104,11 @@ class ForecastCommand : public Command {
       throw InputError(fmt::format("--set gives {} combinations, above the limit of {}",
                                    sweep.plan.points.size(), kMaxCombinationCount));
     }
+    for (const std::string& key : sweep.plan.swept_keys) {
+      if (convert_to_lowercase(key) == "job.steps") {
+        throw InputError("--duration replaces job.steps, so its values cannot be compared");
+      }
+    }
     const std::string text = scenario_options_.read_scenario_text();
     const DocumentNode document = parse_scenario_document(text, {}, scenario_options_.path);
     std::vector<StreamedScenario> scenarios;
@@ -149,6 +155,7 @@ class ForecastCommand : public Command {
   // Ends each forecast's round, and returns the runs of the next ones.
   std::vector<sweep::SweepRun> plan_runs() {
     const std::vector<sweep::SweepRun>& runs = comparison_.sweep.runs;
+    const auto handle_progress = std::bind_front(&ForecastCommand::draw_timeline_progress, this);
     std::vector<sweep::SweepRun> new_runs;
     for (std::size_t index = 0; index < comparison_.forecasts.size(); ++index) {
       Forecast& forecast = *comparison_.forecasts[index];
@@ -159,12 +166,11 @@ class ForecastCommand : public Command {
         }
       }
       if (!results.empty()) {
-        forecast.finish_round(results,
-                              std::bind_front(&ForecastCommand::draw_timeline_progress, this));
+        forecast.finish_round(results, handle_progress);
       } else if (!runs.empty()) {
         continue;
       }
-      forecast.plan_round();
+      forecast.plan_round(handle_progress);
       for (std::size_t ordinal = forecast.get_results().size();
            ordinal < forecast.get_samples().size(); ++ordinal) {
         new_runs.push_back({.name = store::format_run_name(runs.size() + new_runs.size()),

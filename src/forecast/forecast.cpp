@@ -35,6 +35,7 @@ Forecast::Forecast(StreamedScenario streamed, SamplingLimits limits, std::uint32
       limits_(limits),
       timeline_(compute_timeline(job_, {guess_cost, std::vector<double>(job_.get_classes().size())},
                                  handle_progress)),
+      planned_timeline_(timeline_),
       strata_(job_, timeline_),
       incident_counts_(job_.get_classes().size()) {
   for (IncidentStream stream(job_.get_classes()); stream.get_next_start() < job_.get_duration();) {
@@ -47,20 +48,28 @@ bool Forecast::is_precise() const {
   constexpr double kNegligibleShare = 0.25;
   const Interval lost_time = compute_lost_time();
   const double max_half_width = limits_.precision * std::abs(lost_time.estimate);
-  return lost_time.high - lost_time.estimate <= max_half_width ||
+  return lost_time.estimate - lost_time.low <= max_half_width ||
          compute_half_width(strata_.compute_error(timeline_)) <= kNegligibleShare * max_half_width;
 }
 
-void Forecast::plan_round() {
+void Forecast::plan_round(const ProgressHandler& handle_progress) {
+  const std::size_t sample_count = samples_.size();
+  draw_round();
+  if (samples_.size() == sample_count) {
+    update_timeline(handle_progress);
+  }
+}
+
+void Forecast::draw_round() {
   const std::uint64_t step_count = count_simulated_steps();
-  if (is_last_round_ || (!samples_.empty() && is_precise())) {
+  if (is_last_round_ || (!samples_.empty() && limits_.precision != 0.0 && is_precise())) {
     return;
   }
   // Only the last round depends on the limit, so a resume with a higher one keeps every sample.
   const std::uint64_t round_size = std::max(kMinRoundStepCount, step_count / 2);
   is_last_round_ = limits_.step_count - step_count < round_size;
   std::vector<Sample> samples =
-      strata_.draw_samples(timeline_, std::min(limits_.step_count - step_count, round_size));
+      strata_.draw_samples(planned_timeline_, std::min(limits_.step_count - step_count, round_size));
   assign_faults(job_, samples);
   std::ranges::move(samples, std::back_inserter(samples_));
 }
@@ -71,7 +80,21 @@ void Forecast::finish_round(std::span<const std::vector<sweep::StepResult>> resu
     strata_.add_results(samples_.at(results_.size()), steps);
     results_.push_back(steps);
   }
-  timeline_ = compute_timeline(job_, strata_.make_cost_model(), handle_progress);
+  // The first results can change the steps' starts and reveal failures; later ones seldom do.
+  constexpr int kReplannedRoundCount = 2;
+  if (++round_count_ <= kReplannedRoundCount) {
+    update_timeline(handle_progress);
+    planned_timeline_ = timeline_;
+  } else if (limits_.precision != 0.0) {
+    update_timeline(handle_progress);
+  }
+}
+
+void Forecast::update_timeline(const ProgressHandler& handle_progress) {
+  if (timeline_result_count_ != results_.size()) {
+    timeline_ = compute_timeline(job_, strata_.make_cost_model(), handle_progress);
+    timeline_result_count_ = results_.size();
+  }
 }
 
 double Forecast::count_steps() const {
@@ -107,7 +130,8 @@ Interval Forecast::compute_lost_time() const {
   const double course_part = compute_half_width(timeline_, timeline_.lost_time);
   const double half_width = std::sqrt(sampling_part * sampling_part + course_part * course_part);
   const double mean = timeline_.lost_time.mean;
-  return {mean, mean - half_width, mean + half_width};
+  const double max_time = std::max(mean, static_cast<double>(job_.get_duration().count()));
+  return {mean, mean - half_width, std::min(mean + half_width, max_time)};
 }
 
 Interval Forecast::compute_restart_count() const {

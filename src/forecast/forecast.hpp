@@ -33,9 +33,10 @@ class Forecast {
   Forecast(StreamedScenario streamed, SamplingLimits limits, std::uint32_t thread_count,
            const ProgressHandler& handle_progress);
 
-  // Appends the next round to get_samples; none once a limit is reached. Throws InputError.
-  void plan_round();
-  // Takes the steps of each sample of that round, and computes the timeline again.
+  // Appends the next round to get_samples; none once a limit is reached, and the figures below
+  // are then final. Throws InputError.
+  void plan_round(const ProgressHandler& handle_progress);
+  // Takes the steps of each sample of that round.
   void finish_round(std::span<const std::vector<sweep::StepResult>> results,
                     const ProgressHandler& handle_progress);
 
@@ -61,14 +62,19 @@ class Forecast {
 
  private:
   [[nodiscard]] bool is_precise() const;
+  void draw_round();
+  void update_timeline(const ProgressHandler& handle_progress);
 
   Job job_;
   SamplingLimits limits_;
   Timeline timeline_;
+  std::size_t timeline_result_count_ = 0;  // The samples that `timeline_` reflects.
+  Timeline planned_timeline_;  // Its step counts divide the samples.
   Strata strata_;
   std::vector<std::uint64_t> incident_counts_;
   std::vector<Sample> samples_;
   std::vector<std::vector<sweep::StepResult>> results_;
+  int round_count_ = 0;
   bool is_last_round_ = false;
 };
 

@@ -25,8 +25,12 @@ constexpr int kLongStepRoundTripCount = 256;
 constexpr std::uint64_t kStepsPerFurtherWarmUp = 100;
 // The deviation that a warm-up of one step leaves in a stratum's mean: a share of that mean, but at
 // most some round trips. It falls in proportion to the warm-up.
-constexpr double kHistoryErrorShare = 0.3;
+constexpr double kHistoryErrorShare = 0.45;
 constexpr double kMaxHistoryErrorRoundTripCount = 2;
+// A fault also shifts the mean of the healthy steps that follow it, which no sample measures: by
+// this share of their deviation, in up to so many steps for each one with a fault.
+constexpr double kDriftShare = 0.15;
+constexpr double kDriftStepRatio = 8;
 // Measured steps that share one warm-up.
 constexpr std::size_t kControlStepCount = 6;
 constexpr std::size_t kMeasuredStepCount = 3;
@@ -409,10 +413,24 @@ double Strata::compute_history_deviation(std::span<const double> step_counts) co
   return deviation;
 }
 
+double Strata::compute_drift_deviation(const Timeline& timeline,
+                                       std::span<const double> step_counts) const {
+  double deviation = 0.0;
+  for (const auto& [kind, index] : indices_) {
+    if (strata_[index].is_control) {
+      const auto healthy = timeline.kinds.find(kind);
+      const double healthy_count = healthy == timeline.kinds.end() ? 0.0 : healthy->second.step_count;
+      deviation += (step_counts[index] + std::min(healthy_count, kDriftStepRatio * step_counts[index])) *
+                   kDriftShare * std::sqrt(estimate_variance(strata_[index]));
+    }
+  }
+  return deviation;
+}
+
 // The degrees of freedom are those of Welch and Satterthwaite.
 SamplingError Strata::compute_error(const Timeline& timeline) const {
   const std::vector<double> step_counts = count_steps(timeline);
-  double variance = square(compute_history_deviation(step_counts));
+  double variance = square(compute_history_deviation(step_counts)) + square(compute_drift_deviation(timeline, step_counts));
   double divisor = 0.0;
   for (std::size_t index = 0; index < strata_.size(); ++index) {
     const auto count = static_cast<double>(strata_[index].excesses.values.size());

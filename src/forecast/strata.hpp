@@ -83,6 +83,7 @@ class Strata {
   // Of one step of `stratum`.
   [[nodiscard]] double estimate_variance(const Stratum& stratum) const;
   [[nodiscard]] double compute_history_deviation(std::span<const double> step_counts) const;
+  [[nodiscard]] double compute_drift_deviation(const Timeline& timeline, std::span<const double> step_counts) const;
   [[nodiscard]] StepCost estimate_cost(const StepKind& kind, Picoseconds ideal_time) const;
   // The variance that `sample` removes from the lost time, for each of its steps. `step_counts` and
   // `weights`, of the values so far, are by stratum.

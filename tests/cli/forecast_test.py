@@ -188,6 +188,7 @@ class ForecastTest(ClusterTestCase):
             ("--duration=30", "--duration"),
             ("--duration=1h --precision=10%", "expected a share"),
             ("--duration=30d --set=fault_process.0.per_hour=1e5", "above the limit of 100000000"),
+            ("--duration=1h --set=job.steps=5,6", "replaces job.steps"),
             ("--duration=1h --set=traffic=[]", "has no write"),
             ("--duration=1h --set=job.first_step=3", "from its start"),
         ):

@@ -154,8 +154,8 @@ TEST(TimelineTest, MonthHasNoLimitOfFaults) {
 // Stands in for the transport: `draw_result` gives each step of each sample.
 void finish_sampling(Forecast& forecast,
                      const std::function<sweep::StepResult(const StepRecord&)>& draw_result) {
-  for (forecast.plan_round(); forecast.get_samples().size() != forecast.get_results().size();
-       forecast.plan_round()) {
+  for (forecast.plan_round(ignore_progress); forecast.get_samples().size() != forecast.get_results().size();
+       forecast.plan_round(ignore_progress)) {
     std::vector<std::vector<sweep::StepResult>> results;
     for (const Sample& sample :
          std::span(forecast.get_samples()).subspan(forecast.get_results().size())) {
@@ -230,6 +230,27 @@ TEST(SamplingTest, RareOnsetsAreSampledWithTheirFault) {
   EXPECT_EQ(scenario.job.first_step + last_step, 2000);
   EXPECT_EQ(scenario.job.start_time + last_step * scenario.job.step_period, 600s);
   EXPECT_EQ(scenario.faults.at(0).start, 600s + 10us);
+}
+
+TEST(SamplingTest, WarmUpReplaysARecentLossyFault) {
+  Forecast forecast = make_forecast(
+      kRingJob, 20s,
+      {"fault.0={target='fabric-link', kind='drop', probability=0.1, at='1s', duration='1s'}",
+       "fault.1={target='nic-link', kind='down', at='10s'}"},
+      {30, 0.0});
+
+  finish_sampling(forecast, draw_noisy_result);
+
+  const auto sample = std::ranges::find_if(forecast.get_samples(), [](const Sample& entry) {
+    return !entry.is_control && entry.steps.back().start > 10s;
+  });
+  ASSERT_NE(sample, forecast.get_samples().end());
+  const Scenario scenario = make_sample_scenario(forecast.get_job(), *sample);
+  ASSERT_EQ(scenario.faults.size(), 2);
+  const Fault& replayed = scenario.faults.back();
+  EXPECT_EQ(replayed.kind, FaultKind::kDrop);
+  EXPECT_EQ(replayed.start, scenario.job.start_time);
+  EXPECT_EQ(replayed.end, replayed.start + sample->steps.front().ideal_time);
 }
 
 // As a transport with one path does beside a dead link, where the ideal time sees no outage.
