@@ -16,7 +16,8 @@ class Course {
   Course(const Job& job, const CostModel& costs, std::uint64_t index, std::size_t candidate_count);
 
   // Adds steps until one has the index `end_step` or would start at `end_time`, or for a bounded
-  // amount of work. `drawn_loads` are those of the consecutive steps before `end_step`, if the job has any for them.
+  // amount of work. `drawn_loads` are those of the consecutive steps before `end_step`, if the job
+  // has any for them.
   void advance_steps(std::uint64_t end_step, Picoseconds end_time,
                      std::span<const StepLoads> drawn_loads);
 
@@ -69,7 +70,7 @@ class Course {
   std::uint64_t step_ = 0;  // The next step, and its start.
   Picoseconds start_{0};
   Picoseconds previous_end_{0};
-  Picoseconds resume_time_{0};  // Of the last restart; checkpoints count from here.
+  Picoseconds resume_time_{0};        // Of the last restart; checkpoints count from here.
   std::uint32_t previous_class_ = 0;  // The leading one of the last step with a fault.
   int aftermath_step_count_ = 0;      // The next steps that its faults may still slow down.
   std::vector<StepRecord> recent_steps_;

@@ -68,8 +68,8 @@ void Forecast::draw_round() {
   // Only the last round depends on the limit, so a resume with a higher one keeps every sample.
   const std::uint64_t round_size = std::max(kMinRoundStepCount, step_count / 2);
   is_last_round_ = limits_.step_count - step_count < round_size;
-  std::vector<Sample> samples =
-      strata_.draw_samples(planned_timeline_, std::min(limits_.step_count - step_count, round_size));
+  std::vector<Sample> samples = strata_.draw_samples(
+      planned_timeline_, std::min(limits_.step_count - step_count, round_size));
   assign_faults(job_, samples);
   std::ranges::move(samples, std::back_inserter(samples_));
 }

@@ -69,7 +69,7 @@ class Forecast {
   SamplingLimits limits_;
   Timeline timeline_;
   std::size_t timeline_result_count_ = 0;  // The samples that `timeline_` reflects.
-  Timeline planned_timeline_;  // Its step counts divide the samples.
+  Timeline planned_timeline_;              // Its step counts divide the samples.
   Strata strata_;
   std::vector<std::uint64_t> incident_counts_;
   std::vector<Sample> samples_;

@@ -193,7 +193,8 @@ std::span<const StepLoads> Job::get_drawn_loads(std::uint64_t step,
                                                 std::vector<StepLoads>& buffer) const {
   constexpr std::uint64_t kBatchSize = 256;
   if (step < cached_loads_.size()) {
-    return std::span(cached_loads_).subspan(step, std::min(kBatchSize, cached_loads_.size() - step));
+    return std::span(cached_loads_)
+        .subspan(step, std::min(kBatchSize, cached_loads_.size() - step));
   }
   buffer.resize(std::min({kBatchSize, drawn_step_count_ - step, cached_loads_.size() + 1}));
   compute_drawn_loads(step, buffer);

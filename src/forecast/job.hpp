@@ -67,7 +67,8 @@ class Job {
   // those of its pattern, and the samples correct the difference.
   [[nodiscard]] std::uint64_t get_drawn_step_count() const { return drawn_step_count_; }
   // Of some consecutive drawn steps from `step` on. The result may refer to `buffer`.
-  std::span<const StepLoads> get_drawn_loads(std::uint64_t step, std::vector<StepLoads>& buffer) const;
+  std::span<const StepLoads> get_drawn_loads(std::uint64_t step,
+                                             std::vector<StepLoads>& buffer) const;
   // Of the connections from `source`, ordered by destination.
   [[nodiscard]] std::vector<metrics::ResourceLoad> compute_connection_loads(const StepLoads& loads,
                                                                             NicId source) const;
@@ -91,7 +92,7 @@ class Job {
   std::vector<std::uint32_t> step_intervals_;  // The distinct values of `every` above 1.
   std::uint64_t drawn_step_count_ = 0;
   std::vector<StepLoads> cached_loads_;  // Of the first drawn steps.
-  double max_connection_size_;  // In one step; an upper bound.
+  double max_connection_size_;           // In one step; an upper bound.
   mutable std::mutex mutex_;
   mutable std::map<BlockPattern, StepLoads> pattern_loads_;
 };

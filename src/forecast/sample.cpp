@@ -65,7 +65,8 @@ class FaultCollector {
         history_start_(min_end_time_) {
     // A replay needs a further step to subside.
     if (sample.warm_up_count > 1) {
-      const double step_count = transport::LossRecovery::kLossyPacketCount / job.get_nic_packet_count();
+      const double step_count =
+          transport::LossRecovery::kLossyPacketCount / job.get_nic_packet_count();
       history_start_ -= Picoseconds{static_cast<std::int64_t>(
           std::min(step_count * static_cast<double>(get_step_period(sample).count()),
                    static_cast<double>(start_time_.count())))};
@@ -97,7 +98,8 @@ class FaultCollector {
 
   // The flaps take turns with one outage each, so that together they cut no NIC off.
   void replay_history() {
-    const Picoseconds duration = std::max(sample_->steps.front().ideal_time, Picoseconds{kMaxReplayedCount});
+    const Picoseconds duration =
+        std::max(sample_->steps.front().ideal_time, Picoseconds{kMaxReplayedCount});
     for (std::int64_t index = 0; ClassifiedIncident & incident : history_) {
       Fault& fault = incident.fault;
       fault.start = start_time_;

@@ -11,6 +11,8 @@
 namespace spray::forecast {
 namespace {
 
+static_assert(Candidate::kMaxStepCount <= sweep::RunResult::kMaxListedStepCount);
+
 constexpr std::uint32_t kPooledType = UINT32_MAX;
 constexpr std::uint32_t kSampleDraws = 0x7374'7201;
 
@@ -112,6 +114,27 @@ double Strata::StepGroup::get_weight() const {
   return count / (1 + (count - 1) * kStepCorrelation);
 }
 
+// The error of the short warm-ups would otherwise stay, however many samples follow.
+void Strata::Stratum::add_observation(const Observation& observation) {
+  constexpr double kMinRemainingWeight = 6;
+  observations.push_back(observation);
+  const auto is_superseded = [&](const Observation& other) {
+    return 2 * other.warm_up_count < observation.warm_up_count;
+  };
+  double remaining_weight = 0.0;
+  for (const Observation& other : observations) {
+    remaining_weight += is_superseded(other) ? 0.0 : other.weight;
+  }
+  if (remaining_weight >= kMinRemainingWeight) {
+    std::erase_if(observations, is_superseded);
+  }
+  excesses = warm_up_inverses = {};
+  for (const auto& [excess, weight, warm_up_count] : observations) {
+    excesses.add_value(excess, weight);
+    warm_up_inverses.add_value(1.0 / static_cast<double>(warm_up_count), weight);
+  }
+}
+
 Strata::Strata(const Job& job, const Timeline& timeline) : job_(&job) {
   double total_importance = 0.0;
   for (const auto& [kind, totals] : timeline.kinds) {
@@ -199,8 +222,8 @@ double Strata::estimate_variance(const Stratum& stratum) const {
   double prior_variance = square(kPriorDeviationShare * stratum.prior_deviation);
   if (const Stratum* const control = find_control(stratum.pattern);
       control != nullptr && !stratum.is_control) {
-    prior_variance += square(kPriorVariation *
-                             (stratum.excesses.get_mean() - control->excesses.get_mean()));
+    prior_variance +=
+        square(kPriorVariation * (stratum.excesses.get_mean() - control->excesses.get_mean()));
   }
   return (stratum.excesses.sum_squared_deviations() + kPriorValueCount * prior_variance) /
          (count - 1 + kPriorValueCount);
@@ -240,10 +263,11 @@ std::optional<Sample> Strata::make_next_sample(std::size_t index) const {
   const StepRecord& last = steps.back();
   const bool is_long = last.ideal_time > kLongStepRoundTripCount *
                                              job_->get_scenario().fabric.get_unloaded_round_trip();
-  std::size_t warm_up_count = std::min((is_long ? 1 : kWarmUpCount) + drawn_step_count_ / kStepsPerFurtherWarmUp,
- Candidate::kMaxStepCount - kMeasuredStepCount);
-  const std::size_t max_measured_count =
-      is_long ? 1 : (stratum.is_control ? kControlStepCount : kMeasuredStepCount);
+  std::size_t warm_up_count =
+      std::min((is_long ? 1 : kWarmUpCount) + drawn_step_count_ / kStepsPerFurtherWarmUp,
+               Candidate::kMaxStepCount / 2);
+  const std::size_t max_measured_count = std::max(
+      warm_up_count, is_long ? 1 : (stratum.is_control ? kControlStepCount : kMeasuredStepCount));
   // The steps before it are measured too while they have faults, since their warm-up is paid for.
   // Only the last step's start is exact, and the events from kOnset on depend on that.
   const auto is_measurable = [&](const StepRecord& step) {
@@ -348,10 +372,9 @@ void Strata::add_results(const Sample& sample, std::span<const sweep::StepResult
     }
     const auto count = static_cast<double>(group.positions.size());
     Stratum& stratum = strata_[group.stratum];
-    stratum.excesses.add_value(excess / count, group.get_weight());
-    stratum.warm_up_inverses.add_value(1.0 / static_cast<double>(std::max<std::size_t>(sample.warm_up_count, 1)),
-                                       group.get_weight());
     stratum.failure_shares.add_value(failure_count / count, group.get_weight());
+    stratum.add_observation(
+        {excess / count, group.get_weight(), std::max<std::size_t>(sample.warm_up_count, 1)});
   }
 }
 
@@ -376,8 +399,8 @@ StepCost Strata::estimate_cost(const StepKind& kind, Picoseconds ideal_time) con
   cost.excess = estimate_mean(stratum);
   cost.excess.mean -= cost.healthy_excess.mean;
   const double probability = stratum.failure_shares.get_mean();
-  cost.failure_probability = {probability, probability * (1 - probability) /
-                                               stratum.failure_shares.weight};
+  cost.failure_probability = {probability,
+                              probability * (1 - probability) / stratum.failure_shares.weight};
   return cost;
 }
 
@@ -419,9 +442,11 @@ double Strata::compute_drift_deviation(const Timeline& timeline,
   for (const auto& [kind, index] : indices_) {
     if (strata_[index].is_control) {
       const auto healthy = timeline.kinds.find(kind);
-      const double healthy_count = healthy == timeline.kinds.end() ? 0.0 : healthy->second.step_count;
-      deviation += (step_counts[index] + std::min(healthy_count, kDriftStepRatio * step_counts[index])) *
-                   kDriftShare * std::sqrt(estimate_variance(strata_[index]));
+      const double healthy_count =
+          healthy == timeline.kinds.end() ? 0.0 : healthy->second.step_count;
+      deviation +=
+          (step_counts[index] + std::min(healthy_count, kDriftStepRatio * step_counts[index])) *
+          kDriftShare * std::sqrt(estimate_variance(strata_[index]));
     }
   }
   return deviation;
@@ -430,12 +455,14 @@ double Strata::compute_drift_deviation(const Timeline& timeline,
 // The degrees of freedom are those of Welch and Satterthwaite.
 SamplingError Strata::compute_error(const Timeline& timeline) const {
   const std::vector<double> step_counts = count_steps(timeline);
-  double variance = square(compute_history_deviation(step_counts)) + square(compute_drift_deviation(timeline, step_counts));
+  double variance = square(compute_history_deviation(step_counts)) +
+                    square(compute_drift_deviation(timeline, step_counts));
   double divisor = 0.0;
   for (std::size_t index = 0; index < strata_.size(); ++index) {
     const auto count = static_cast<double>(strata_[index].excesses.values.size());
-    const double part = square(step_counts[index]) * estimate_variance(strata_[index]) *
-                        (count == 0 ? kUnsampledVarianceFactor : 1 / strata_[index].excesses.weight);
+    const double part =
+        square(step_counts[index]) * estimate_variance(strata_[index]) *
+        (count == 0 ? kUnsampledVarianceFactor : 1 / strata_[index].excesses.weight);
     variance += part;
     divisor += square(part) / (count + 2);
   }

@@ -62,6 +62,12 @@ class Strata {
     [[nodiscard]] double get_weight() const;
   };
 
+  struct Observation {
+    double excess;
+    double weight;
+    std::size_t warm_up_count;
+  };
+
   struct Stratum {
     BlockPattern pattern = 0;
     bool is_control = false;  // The healthy steps of `pattern`, which all others are compared with.
@@ -72,6 +78,9 @@ class Strata {
     WeightedValues excesses{};  // The time beyond the ideal one with faults.
     WeightedValues failure_shares{};
     WeightedValues warm_up_inverses{};
+    std::vector<Observation> observations{};  // Those in `excesses` and `warm_up_inverses`.
+
+    void add_observation(const Observation& observation);
   };
 
   void add_candidates(std::size_t index, const KindTotals& totals, double prior_deviation);
@@ -83,7 +92,8 @@ class Strata {
   // Of one step of `stratum`.
   [[nodiscard]] double estimate_variance(const Stratum& stratum) const;
   [[nodiscard]] double compute_history_deviation(std::span<const double> step_counts) const;
-  [[nodiscard]] double compute_drift_deviation(const Timeline& timeline, std::span<const double> step_counts) const;
+  [[nodiscard]] double compute_drift_deviation(const Timeline& timeline,
+                                               std::span<const double> step_counts) const;
   [[nodiscard]] StepCost estimate_cost(const StepKind& kind, Picoseconds ideal_time) const;
   // The variance that `sample` removes from the lost time, for each of its steps. `step_counts` and
   // `weights`, of the values so far, are by stratum.

@@ -35,7 +35,7 @@ struct StepRecord {
 
 // A step that a sample can end with.
 struct Candidate {
-  static constexpr std::size_t kMaxStepCount = 16;
+  static constexpr std::size_t kMaxStepCount = 48;
 
   std::vector<StepRecord> steps;  // Consecutive, since the last restart; the step is the last.
   std::uint64_t class_hash = 0;   // Of the classes that are in effect, and their incident counts.

@@ -154,7 +154,8 @@ TEST(TimelineTest, MonthHasNoLimitOfFaults) {
 // Stands in for the transport: `draw_result` gives each step of each sample.
 void finish_sampling(Forecast& forecast,
                      const std::function<sweep::StepResult(const StepRecord&)>& draw_result) {
-  for (forecast.plan_round(ignore_progress); forecast.get_samples().size() != forecast.get_results().size();
+  for (forecast.plan_round(ignore_progress);
+       forecast.get_samples().size() != forecast.get_results().size();
        forecast.plan_round(ignore_progress)) {
     std::vector<std::vector<sweep::StepResult>> results;
     for (const Sample& sample :
@@ -191,7 +192,7 @@ TEST(SamplingTest, IntervalCoversTheExcessOfTheTransport) {
     const Interval lost_time = forecast.compute_lost_time();
     const double expected_time = 12'000 * convert_time(10us);
     covered_count += lost_time.low < expected_time && expected_time < lost_time.high ? 1 : 0;
-    EXPECT_LT(lost_time.high - lost_time.low, expected_time);
+    EXPECT_LT(lost_time.high - lost_time.low, 1.25 * expected_time);  // With the allowances.
     EXPECT_LE(forecast.count_simulated_steps(), 100);
     EXPECT_GT(forecast.count_simulated_steps(), 90);
     EXPECT_NEAR(forecast.compute_healthy_step_time(),

@@ -18,7 +18,7 @@ struct StepResult {
 
 // The figures of a run that finished. Times are whole nanoseconds.
 struct RunResult {
-  static constexpr std::size_t kMaxListedStepCount = 16;
+  static constexpr std::size_t kMaxListedStepCount = 48;
 
   // A step with a failed write has the time kNever, so it is the slowest.
   std::optional<Picoseconds> slowest_time;  // Nothing if no step had a write.
