@@ -96,7 +96,8 @@ def draw_scenario(bed: TestBed) -> str:
 
 
 def compare_results(directory: Path, expected_directory: Path) -> None:
-    for name in ("writes.csv", "throughput.csv", "suspects.csv", "scenario.toml", "summary.json"):
+    names = ["writes.csv", "throughput.csv", "suspects.csv", "scenario.toml", "summary.json"]
+    for name in names + [path.name for path in expected_directory.glob("links.csv")]:
         contents = [(path / name).read_bytes() for path in (directory, expected_directory)]
         if name == "summary.json":
             contents = [json.dumps(json.loads(text) | {"run": None}).encode() for text in contents]

@@ -24,7 +24,7 @@ TIME_COLUMNS = ("posted_ns", "first_placed_ns", "placed_ns", "delivered_ns", "co
 PROCESS_VARIANTS = (["--threads=3"], ["--workers=2", "--threads=1"], ["--workers=3", "--threads=1"])
 SCENARIO_VARIANTS = (
     ["--set=job.payload=synthetic"],
-    ["--set=output.bin=333ns", "--set=output.watch_nics=all", "--set=output.writes=false"],
+    ["--set=output={bin='333ns', watch_nics='all', watch_links=20, writes=false}"],
 )
 
 
