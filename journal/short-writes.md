@@ -63,3 +63,16 @@ With a weight of 2, 80 new random pairs then took 0.987, at best 0.76 and at wor
 
 It is not kept; the commit "Let short writes go first beside an all-to-all" has it. The weight speeds up the whole connection, the all-to-all's write included. On two planes with a dead NIC link, one late write of 4 or 128 KiB then took P3 from `held` to a dip in 20 of 20 seeds.
 Raising only writes that are an eighth of their connection's backlog still failed for 128 KiB, and lost most of the gain (0.998). A ring on a connection of its own would need neither.
+
+A second attempt added headroom: for 40 us after a short write, the all-to-all leaves a share of each port idle, so that the queues drain. One step, seed 1, from 1,248 us:
+
+| The ring's weight | Idle share | Grants | Step, us | Trims |
+| ---: | ---: | --- | ---: | ---: |
+| 4 | 0 | Reset at each post | 1,218 | 35,000 |
+| 4 | 0.15 | The same | 1,160 | 300 |
+| 16 | 0.15; 0.25 | The same | 1,155; 1,181 | 600; 130 |
+| 16 | 0.1 | ... and ACKs of earlier writes change none | 1,146 | 4,500 |
+| 4 | 0.1 | Ignored | 1,118 | 340 |
+
+The trims end, but a round still takes 35 to 45 us instead of 21, and the first one 140 us behind the all-to-all's write. None reaches 1,070 us, so none is kept.
+Letting the leaf arbiter grant 1.2 or 1.5 times the uplinks does not help a ring of 16 rounds at 4:1 either (962 and 918 us against 912): a leaf's rings end each round together, and only staggering them would hide its latency.

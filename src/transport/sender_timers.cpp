@@ -107,8 +107,8 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
       [&](auto& detector) { return detector.finish_stripe_timeout(recovery_, context, result); });
   if (result.lost != 0) {
     paths_.visit([&](auto& policy) {
-      return policy.record_loss(nic, {stripe_id, stripe, result.lost, result.is_route_loss,
-                                      scheduler_.get_backlog(index), now});
+      return policy.record_loss(nic, {stripe_id, stripe, result.lost, connection.paths.leaf,
+                                      result.is_route_loss, scheduler_.get_backlog(index), now});
     });
   }
   recovery_.track_cumulative_sequence(connection, index, now);

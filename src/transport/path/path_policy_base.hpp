@@ -43,6 +43,7 @@ struct StripeLoss {
   std::uint32_t stripe_id;
   const SentStripe& stripe;
   MemberMask members;
+  std::uint32_t leaf;  // Of the peer.
   bool is_route_loss;  // Congestion does not explain it.
   float backlog;       // Wire bytes that the connection has yet to send.
   Picoseconds now;

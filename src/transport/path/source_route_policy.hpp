@@ -28,6 +28,13 @@ class SourceRoutePolicy : public PathPolicyBase {
                                    report.header.ack.marked | report.outcomes.trimmed);
     }
   }
+  // Without trimming, a slow link's full queue shows only in losses.
+  void record_loss(NicContext& nic, const StripeLoss& loss) {
+    if (nic.profile->weighs_spines && !nic.profile->has_trimming) {
+      spine_weights_.record_report(nic, loss.leaf, loss.stripe.label,
+                                   {0, 0, loss.stripe.get_planes(loss.members)});
+    }
+  }
 
   // For the `planes` that select_route has skipped: the detour of the first that the DetourLimiter
   // admits, or that has a usable spine if the detour `is_free`. The planes before it idle, and
