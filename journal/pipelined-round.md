@@ -69,3 +69,15 @@ Eight machines have seven links each, and a quarter of the leaves. Only the full
 1. The main job's time with default options, with 31 links for each owner, checkpoints and the leaves' logs.
 2. What a power loss at full traffic adds, with a restart of the worker.
 3. What the logs cost, against `--recovery rollback`.
+
+The job took 90.5 s from the last join, against 151 s on another cluster before; the engine's trains are part of that gain. The target of 35 s is missed. The digest was not compared with one process's at that size.
+
+| Part | Cost |
+| --- | --- |
+| 1,616 rounds | 51 ms each. The mean owner computes for 18 ms and packs for 4.6 |
+| ... at the start, without checkpoints | 37 ms; the busiest owner had 15% steal time, and was busy for 28 ms |
+| Four checkpoints | A pause of 0.3 to 0.6 s each, and 4 to 8 s until both copies are on disk |
+| From the last result to the last file | 7.4 s |
+
+On the coordinator's machine the tunnel's two processes took 35% of one core, and each socket thread 3%. So the limit is the machine that its hypervisor delays most, which changes within seconds. At the mean owner's 23 ms the
+rounds alone would take 37 s. [survivor-replay.md](survivor-replay.md) answers the other two questions.

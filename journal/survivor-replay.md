@@ -28,3 +28,26 @@ The log is as large as the traffic since the checkpoint. A sweep's checkpoints a
 process's digest and CSV files, and none diverged or fell back. One run of 340,000 nearly empty rounds exceeded the script's 120 s on a loaded machine, while it was still advancing.
 
 The first version moved a survivor's leaf for nothing: a lost leaf's first preference was the holder of its image, and competed with that holder's own leaves. It now chooses after them.
+
+## On 32 machines: it is not the default
+
+It was the default for half an hour. The main job on 32 machines of 8 cores, in this order, one run each:
+
+| Run | Logs | ms a round | Steal time of the worst machine |
+| --- | --- | --- | --- |
+| Default checkpoints, on fresh machines; stopped after 140 s | Yes | About 125 | Not recorded; 13% on the coordinator's |
+| The first 13 s, no checkpoints | Yes | 52.6 | 27% |
+| The same | No | 37.2 | 16% |
+| The whole job, default checkpoints | No | 51.1; 42 between seconds 15 and 50 | 12 to 38% |
+| The first 33 s, default checkpoints | Yes | About 75 | 33 to 53% |
+
+I had estimated 3 to 5%. The copy is small, and the share of the packing did not grow. Steal time did, so the likely cause is the host's first touch of the logs' memory, 30 MB/s on each machine, which every round waits for on the worst one.
+That is not proven, and the hosts drift. It also feeds back: slower rounds stretch the checkpoints, here to 20 s until they were on disk, the interval is three times that, and the logs grow on.
+
+A power loss in the last run, 21 s after a checkpoint had been committed but 29 s after its state, stalled it for 17.3 s. A rollback would have repeated those 29 s, or about 19 s at its own pace, plus the restore. So nothing was gained, and the target of 5 s is missed:
+
+- The catch-up took 47 ms a round, not the 15 that one leaf and a barrier suggest. The planner also dropped a slow machine, so 56 leaves moved. The barrier's tail stays as long as in any round.
+- With two leaves a thread, replaying one can at best halve a round.
+- The 5 to 9 s until a checkpoint is on disk add to every replay. An owner stores its images one after another, and each is synced in 14 slices.
+
+Try first: a fixed, prefaulted ring for the log; no move of other leaves in the epoch after a loss; and storing the images in parallel.

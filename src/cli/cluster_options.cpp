@@ -69,7 +69,7 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
        {"--use-all-workers", &uses_all_workers, "",
         "Give slow workers a leaf too, instead of keeping them as spares"},
        {"--recovery", &recovery, "MODE",
-        "Response to a lost worker: replay (default), replicas or rollback"},
+        "Response to a lost worker: replay (default), replicas, rollback or survivors"},
        {"--spares", &spare_count, "N", "Keep N workers without leaves (default: one in 64)", false,
         0, kMaxWorkerCount},
        {"--checkpoint-interval", &checkpoint_interval, "TIME",
@@ -120,7 +120,8 @@ cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
       parse_mode<cluster::RoutingMode>("--routing", routing,
                                        {"auto", "direct", "grid", "cube", "dragonfly"}),
       uses_all_workers,
-      parse_mode<cluster::RecoveryMode>("--recovery", recovery, {"replay", "replicas", "rollback"}),
+      parse_mode<cluster::RecoveryMode>("--recovery", recovery,
+                                        {"replay", "replicas", "rollback", "survivors"}),
       spare_count};
   if (!checkpoint_interval.empty()) {
     options.checkpoint_interval =

@@ -201,7 +201,7 @@ def check_batch_run(bed: TestBed, has_relays: bool, fired_counts: Counter[str]) 
         f"--routing={bed.random.choice(routings)}",
         f"--spares={bed.random.choice((2, 4) if has_relays else (0, 1))}",
         *(["--use-all-workers"] if has_relays else []),
-        f"--recovery={bed.random.choice(('replay', 'replay', 'replicas', 'rollback'))}",
+        f"--recovery={bed.random.choice(('replay', 'survivors', 'replicas', 'rollback'))}",
         has_host_names=has_relays,
     )
     faults = BatchFaults(cluster)

@@ -55,7 +55,7 @@ class TakeoverCluster:
             f"--expect-workers={self.worker_count}",
             f"--worker-timeout={WORKER_TIMEOUT_SECONDS}s",
             f"--checkpoint-interval={choose((50, 200))}ms",
-            f"--recovery={choose(('replay', 'replay', 'replicas', 'rollback'))}",
+            f"--recovery={choose(('replay', 'survivors', 'replicas', 'rollback'))}",
             *(["--spares=1"] if bed.random.random() < 0.3 else []),
         ]
         bed.log_action(f"{self._arguments}, workers from {first_index}, {self._zone_count} zones")

@@ -18,7 +18,7 @@ class SlowSurvivorTest(ClusterTestCase):
         """Worker i owns rank i."""
         self.write_file("job.toml", SCENARIO)
         self.coordinator = self.start_coordinator(
-            worker_count, *options, checkpoint_interval=interval
+            worker_count, "--recovery=survivors", *options, checkpoint_interval=interval
         )
         self.workers = []
         for index in range(worker_count):

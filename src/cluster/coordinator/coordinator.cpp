@@ -75,9 +75,7 @@ class Coordinator {
                              make_replication_options(options, directory_->get_path().get_path()),
                              std::bind_front(&Coordinator::reload_record, this));
       }
-      PlanPolicy policy = options.plan_policy;
-      policy.allows_leaf_logs = options.worker_group == nullptr && !options.is_self_contained();
-      driver_.emplace(*directory_, membership_, estimate_run_demand(model), policy,
+      driver_.emplace(*directory_, membership_, estimate_run_demand(model), options.plan_policy,
                       options.checkpoint_interval, replication_ ? &*replication_ : nullptr);
       initial_run_id_ = directory_->get_record().run_id;
       compressed_scenario_ = compress_value(directory_->get_initial_scenario());

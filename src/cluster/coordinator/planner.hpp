@@ -21,14 +21,19 @@ struct RunDemand {
 
 RunDemand estimate_run_demand(const engine::Model& model);
 
-// The response to the loss of an owner.
+// The response to the loss of an owner. Without a spare, only kSurvivors does not roll back.
 enum class RecoveryMode : std::uint8_t {
-  kReplay,  // A spare, or else the survivors, replay its leaves from the last checkpoint.
+  kReplay,  // A spare replays the owner's leaves from the last checkpoint.
   // Spares also run replicas of healthy owners, so that a loss stops no round. It is not the
   // default, because twice the messages lengthen every round by 4 to 17%. Turn it on where half the
   // machines would be idle and one fails every few seconds. See journal/local-recovery.md.
   kReplicas,
-  kRollback  // Every owner returns to the last checkpoint.
+  kRollback,  // Every owner returns to the last checkpoint.
+  // As kReplay, but without a spare the survivors keep their leaves and replay only the lost ones.
+  // It is not the default, because its logs lengthened a round by 40% or more on virtual machines
+  // that are slow to provide fresh memory. Turn it on where memory is cheap to touch and each
+  // thread has many leaves. See journal/survivor-replay.md.
+  kSurvivors
 };
 
 struct PlanPolicy {
@@ -41,10 +46,6 @@ struct PlanPolicy {
   // Workers that get no leaves if the others have the memory. Unset: one in 64, if that costs
   // little time.
   std::optional<std::uint32_t> spare_count = std::nullopt;
-  // Without a spare, the survivors replay a lost owner's leaves, for which every owner logs its
-  // packets. Off in a sweep and among local workers, whose memory is worth more than a rare loss's
-  // time. See journal/survivor-replay.md.
-  bool allows_leaf_logs = true;
 };
 
 // Chooses the roles of an epoch, as close to the previous epoch's as the load allows.

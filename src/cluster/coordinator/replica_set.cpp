@@ -44,8 +44,7 @@ void ReplicaSet::start_epoch() {
       mode != RecoveryMode::kRollback && !plan_.serves_clients && plan_.routing.owner_count > 1;
   // A spare could not repeat the rounds of a catch-up.
   plan_.recovers_locally = can_replay && spare_count != 0 && plan_.continued_epoch == 0;
-  plan_.logs_leaves =
-      can_replay && !plan_.recovers_locally && planner_.get_policy().allows_leaf_logs;
+  plan_.logs_leaves = can_replay && !plan_.recovers_locally && mode == RecoveryMode::kSurvivors;
   runs_live_replicas_ = plan_.recovers_locally && mode == RecoveryMode::kReplicas;
 
   member_indices_.clear();
