@@ -45,7 +45,7 @@ class SlowSurvivorTest(ClusterTestCase):
             self.kill_owner(index, kept_pattern)
             self.coordinator.wait_for_log(CAUGHT_UP)
             self.wait_for_step()
-        self.assert_undisturbed_steps(self.coordinator, 3, further_step_count=20)
+        self.assert_undisturbed_steps(self.coordinator, 3, further_step_count=100)
         self.assert_no_fallback()
 
     def test_a_replay_starts_from_time_zero_and_repeats_no_injected_fault(self) -> None:
@@ -72,6 +72,6 @@ class SlowSurvivorTest(ClusterTestCase):
             self.coordinator.wait_for_log("has joined")
             if generator.random() < 0.5:
                 self.wait_for_step()
-        self.assert_undisturbed_steps(self.coordinator, 1, further_step_count=20)
+        self.assert_undisturbed_steps(self.coordinator, 1, further_step_count=100)
         self.assertIn("the owners keep", self.coordinator.log)
         self.assert_no_fallback()
