@@ -666,7 +666,8 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
       .backlog = scheduler_.get_backlog(connection_index),
       .unacknowledged_count = connection.writes.count_unacknowledged_packets(),
       .in_flight_count = connection.flight.packet_count,
-      .turn_stripe_count = train_.get_length()};
+      .turn_stripe_count = train_.get_length(),
+      .is_shared_start = connection.is_starting && scheduler_.get_active_count() > 1};
   const GrantUsage usage = congestion_.visit([&](auto& controller) {
     return controller.record_transmission(profile, connection_index, transmission, opportunity.now);
   });

@@ -51,7 +51,11 @@ SendLimit GrantPacer::get_limit(const Profile& profile, std::uint32_t in_flight_
 GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmission& transmission,
                                            Picoseconds now) {
   const bool was_scheduled = is_scheduled_ != 0;
-  is_scheduled_ = has_credit_ = 0;
+  is_scheduled_ = has_credit_ = is_grant_final_ = 0;
+  // The grants of an earlier burst would skew this one for a whole round trip.
+  if (transmission.is_shared_start && has_shallow_buffers(profile)) {
+    divisor_bits_ = 0;
+  }
   if (divisor_bits_ == 0) {
     next_send_time_ = now - profile.round_trip;
     return {};
@@ -60,7 +64,7 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
   const float byte_time = get_divisor() / profile.byte_rate;
   const float packet_time = byte_time * static_cast<float>(profile.config.mtu + kHeaderSize);
   const float max_credit = std::max(
-      round_trip * kMinCredit,
+      std::min(round_trip * kMinCredit, convert_to_float(profile.drain_time)),
       static_cast<float>(transmission.turn_stripe_count * profile.stripe_size) * packet_time -
           kMaxStripeInterval * round_trip);
   const float wait = convert_to_float(now - next_send_time_);
@@ -84,6 +88,8 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
                              static_cast<float>(transmission.turn_stripe_count * kMaxStripeSize)) *
                                     packet_time <
                                 3 * round_trip;
+  // The receiver gives a released share to the others, and would offer this sender one too.
+  is_grant_final_ = is_finishing && has_shallow_buffers(profile) ? 1 : 0;
   return {.is_limited = has_credit_ == 0, .is_finishing = is_finishing};
 }
 
@@ -103,7 +109,9 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
   }
   const float earlier_divisor = get_divisor();
 
-  divisor_bits_ = feedback.grant_divisor.bits;
+  if (is_grant_final_ == 0 || feedback.grant_divisor.bits > divisor_bits_) {
+    set_grant_divisor(feedback.grant_divisor);
+  }
   if (is_scheduled_ != 0) [[unlikely]] {
     // A retransmission does not wait for the turn.
     next_send_time_ = feedback.dropped_count != 0 ? now : next_send_time_;

@@ -11,6 +11,12 @@ inline bool has_deep_buffers(const Profile& profile) {
   return profile.drain_time > kMinRoundTripCount * profile.round_trip;
 }
 
+// Whether a port overflows from a small excess of rate, long before any feedback can correct it.
+inline bool has_shallow_buffers(const Profile& profile) {
+  constexpr std::int64_t kMinDrainTimeCount = 3;
+  return profile.round_trip > kMinDrainTimeCount * profile.drain_time;
+}
+
 // Paces one connection at the rate that its receiver grants: a token bucket, kept as the time at
 // which it is no longer in debt. Until the first grant, the rate is the line rate.
 class GrantPacer {
@@ -39,7 +45,9 @@ class GrantPacer {
   [[nodiscard]] CompactNumber get_grant_divisor() const {
     return {static_cast<std::uint16_t>(divisor_bits_)};
   }
-  void set_grant_divisor(CompactNumber divisor) { divisor_bits_ = divisor.bits; }
+  void set_grant_divisor(CompactNumber divisor) {
+    divisor_bits_ = std::min<std::uint16_t>(divisor.bits, 0x7fff) & 0x7fffU;
+  }
   [[nodiscard]] Picoseconds get_idle_time(Picoseconds now) const { return now - next_send_time_; }
 
   // The packets of a round trip.
@@ -64,7 +72,8 @@ class GrantPacer {
   std::uint64_t overload_tick_ : 46 = 0;  // Follows the latest report of an overload.
   std::uint64_t has_credit_ : 1 = 0;      // The grant did not limit the latest stripe.
   std::uint64_t is_scheduled_ : 1 = 0;  // It waits for schedule_turn's time, with its whole credit.
-  std::uint64_t divisor_bits_ : 16 = 0;  // A CompactNumber: the line rate over the grant.
+  std::uint64_t is_grant_final_ : 1 = 0;  // No ACK raises it before the next stripe.
+  std::uint64_t divisor_bits_ : 15 = 0;   // A CompactNumber: the line rate over the grant.
 };
 
 }  // namespace spray::transport
