@@ -115,7 +115,7 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
           ConnectionLiveness::kStallDeadlineCount * recovery_.get_rtt().get_loss_timeout(profile) &&
       get_window_size(profile, stripe.connection_index) < static_cast<float>(profile.stripe_size);
   const LossRecovery::AckResult result = recovery_.measure_ack(
-      context, stripe_id, is_overtaken ? omit_lost_arrivals(ack, stripe) : ack, !is_draining());
+      context, stripe_id, is_overtaken ? omit_lost_arrivals(ack, stripe) : ack);
   const auto [arrived, trimmed, corrupt] = result.outcomes;
   const CongestionFeedback feedback = {
       .send_time = stripe.send_time,

@@ -1,7 +1,5 @@
 """The first step of a job, before any round trip is measured."""
 
-import unittest
-
 from cli_testing import CliTestCase
 
 FAST_LINKS = """
@@ -21,12 +19,8 @@ class FirstStepTest(CliTestCase):
             self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
             self.assertEqual(self.read_summary("last")["packets"]["spurious"], 0)
 
-
-class KnownIssueFirstStepTest(CliTestCase):
-    @unittest.expectedFailure
     def test_undeclared_latency_to_the_only_peer_causes_no_retransmission(self) -> None:
         self.write_file("job.toml", FAST_LINKS.replace("all-to-all", "permutation"))
-        # An expected failure would hide a run that fails. A cleanup's failure counts.
-        self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["writes"]["failed"], 0))
         self.compute_digest("job.toml")
+        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
         self.assertEqual(self.read_summary("last")["packets"]["spurious"], 0)

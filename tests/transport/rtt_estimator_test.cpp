@@ -14,20 +14,6 @@ RttEstimator::Sample make_sample(Picoseconds rtt, Picoseconds skew = 0us) {
   return {.first_rtt = convert_to_float(rtt), .skew = convert_to_float(skew), .queueing_delay = 0};
 }
 
-TEST_F(RttEstimatorTest, LastStripesOfANicShortenItsTimers) {
-  const auto find_query_timeout = [&](std::uint32_t remaining_count) {
-    RttEstimator estimator(get_profile());
-    for (const Picoseconds rtt : {40us, 10us, 10us, 10us, 10us, 10us}) {
-      RttEstimator::Sample sample = make_sample(rtt);
-      sample.remaining_count = remaining_count;
-      estimator.record_sample(sample);
-    }
-    return estimator.get_query_timeout();
-  };
-  EXPECT_GT(find_query_timeout(RttEstimator::kPeakSampleCount), 40us);
-  EXPECT_LT(find_query_timeout(1), 16us);
-}
-
 TEST_F(RttEstimatorTest, OnlyAFrequentSkewCountsInFull) {
   RttEstimator estimator(get_profile());
   estimator.record_sample(make_sample(10us, 30us));

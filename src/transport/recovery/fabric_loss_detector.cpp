@@ -50,8 +50,8 @@ bool has_known_fault(const LossRecovery& recovery, const Context& context) {
   return recovery.has_recent_fault(context.now) || context.health.get_retired_link_count() != 0;
 }
 
-// Cables and NICs can add more than a shallow queue. That is likelier than a loss if the NIC has
-// written to several peers, and no round trip between leaves has ever been as short as configured.
+// Cables and NICs can add more than a shallow queue. That is likelier than a loss if no
+// round trip between leaves has ever been as short as configured.
 bool may_have_undeclared_latency(const LossRecovery& recovery, const Context& context,
                                  const SentStripe& stripe) {
   const Profile& profile = *context.nic.profile;

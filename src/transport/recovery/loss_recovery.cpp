@@ -120,7 +120,7 @@ void LossRecovery::resolve_train(SendConnection& connection, const SentStripe& s
 }
 
 LossRecovery::AckResult LossRecovery::measure_ack(const Context& context, std::uint32_t stripe_id,
-                                                  const AckFields& ack, bool has_nic_backlog) {
+                                                  const AckFields& ack) {
   const auto& [nic, health, connection, connection_index, now] = context;
   SentStripe& stripe = stripes_[stripe_id];
   PeerPaths& paths = connection.paths;
@@ -136,7 +136,7 @@ LossRecovery::AckResult LossRecovery::measure_ack(const Context& context, std::u
   if (stripe.suspected != 0) [[unlikely]] {
     cancel_losses(context, stripe, ack);
   }
-  const MemberMask late = arrived != 0 ? record_rtt(context, ack, has_nic_backlog, result) : 0;
+  const MemberMask late = arrived != 0 ? record_rtt(context, ack, result) : 0;
   result.min_rtt = health.get_min_rtt(nic, paths);
   health.record_deliveries(nic, paths,
                            stripe.get_planes(static_cast<MemberMask>((arrived | trimmed) & ~late)));
@@ -146,7 +146,7 @@ LossRecovery::AckResult LossRecovery::measure_ack(const Context& context, std::u
 // Sets the queueing delay of `result`, and returns the members that were late. The known delay
 // of their routes must reach neither the timers nor the congestion control.
 MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack,
-                                    bool has_nic_backlog, AckResult& result) {
+                                    AckResult& result) {
   const auto& [nic, health, connection, connection_index, now] = context;
   const Profile& profile = *nic.profile;
   SentStripe& stripe = stripes_[result.stripe_id];
@@ -223,14 +223,13 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
       result.queueing_delay > std::max(convert_to_float(4 * profile.round_trip), tolerance) &&
       rtt < convert_to_float(profile.loss_deadline) && connection.is_overtaken(stripe.sequence);
   if (!is_from_slow_plane) [[likely]] {
-    update_timers(context, stripe, skew, has_nic_backlog);
+    update_timers(context, stripe, skew);
   }
   return is_late ? slowest : MemberMask{0};
 }
 
 // An ACK of `stripe` has reported an arrival `skew` picoseconds after its first one.
-void LossRecovery::update_timers(const Context& context, const SentStripe& stripe, float skew,
-                                 bool has_nic_backlog) {
+void LossRecovery::update_timers(const Context& context, const SentStripe& stripe, float skew) {
   const auto& [nic, health, connection, connection_index, now] = context;
   const Profile& profile = *nic.profile;
   const float min_rtt = health.get_min_rtt(nic, connection.paths);
@@ -240,17 +239,12 @@ void LossRecovery::update_timers(const Context& context, const SentStripe& strip
     connection.paths.has_replaced_slow_route = false;
     rtt_.discard_probe_rtts();
   }
-  // Short timers risk needless retransmissions. Without trimming, a full queue can look like a
-  // fault.
-  const bool is_draining = !has_nic_backlog && profile.has_trimming && has_recent_fault(now);
   rtt_.revalidate_peak(profile, stripe.send_time, now);
-  rtt_.record_sample(
-      {.first_rtt = stripe.first_rtt,
-       .skew = skew,
-       .queueing_delay = std::max(stripe.first_rtt - min_rtt, 0.0F),
-       .remaining_count = is_draining ? stripes_.get_count() : RttEstimator::kPeakSampleCount,
-       // One window of a host can have several times kPeakSampleCount stripes.
-       .keeps_peaks = stripe.has_shared_plane && rtt_.is_backing_off(now)});
+  rtt_.record_sample({.first_rtt = stripe.first_rtt,
+                      .skew = skew,
+                      .queueing_delay = std::max(stripe.first_rtt - min_rtt, 0.0F),
+                      // One window of a host can have several times kPeakSampleCount stripes.
+                      .keeps_peaks = stripe.has_shared_plane && rtt_.is_backing_off(now)});
   stripes_.set_expiry_age(stripe.has_shared_plane ? rtt_.get_early_query_timeout(min_rtt)
                                                   : rtt_.get_query_timeout());
 }

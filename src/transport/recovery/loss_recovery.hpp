@@ -76,9 +76,6 @@ class LossRecovery {
   std::uint32_t add_stripe(SendConnection& connection, const SentStripe& stripe) {
     if (unacknowledged_count_ == 0) {
       rtt_.record_start(stripe.send_time);
-      only_connection_index_ = stripe.connection_index;
-    } else if (only_connection_index_ != stripe.connection_index) {
-      only_connection_index_ = kNoIndex;
     }
     connection.flight.packet_count =
         static_cast<std::uint16_t>(connection.flight.packet_count + count_bits(stripe.outstanding));
@@ -110,7 +107,7 @@ class LossRecovery {
   void resolve_train(SendConnection& connection, const SentStripe& stripe);
   // An ACK of a known stripe takes these two calls. Between them the stripe is still unchanged.
   [[nodiscard]] AckResult measure_ack(const Context& context, std::uint32_t stripe_id,
-                                      const AckFields& ack, bool has_nic_backlog);
+                                      const AckFields& ack);
   // Returns the members that the receiver has not placed.
   MemberMask apply_ack(const Context& context, const AckFields& ack, const AckResult& result);
 
@@ -133,11 +130,8 @@ class LossRecovery {
   [[gnu::noinline]] static void report_losses(const Context& context, const SentStripe& stripe,
                                               MemberMask members);
 
-  // Whether the NIC has written to several peers since it last had nothing unacknowledged, and no
-  // round trip between leaves has ever been as short as configured.
-  [[nodiscard]] bool is_nominal_rtt_unconfirmed() const {
-    return !is_round_trip_confirmed_ && only_connection_index_ == kNoIndex;
-  }
+  // Whether no round trip between leaves has ever been as short as configured.
+  [[nodiscard]] bool is_nominal_rtt_unconfirmed() const { return !is_round_trip_confirmed_; }
   // Whether a route has lately lost a packet.
   [[nodiscard]] bool has_recent_fault(Picoseconds now) const { return now < fault_end_time_; }
   // Whether a loss was confirmed, by the packets that were sent since. Idle time does not end it.
@@ -149,14 +143,12 @@ class LossRecovery {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(rtt_, unacknowledged_count_, stripes_, fault_end_time_, lossy_end_count_,
-            only_connection_index_, is_round_trip_confirmed_);
+            is_round_trip_confirmed_);
   }
 
  private:
-  MemberMask record_rtt(const Context& context, const AckFields& ack, bool has_nic_backlog,
-                        AckResult& result);
-  void update_timers(const Context& context, const SentStripe& stripe, float skew,
-                     bool has_nic_backlog);
+  MemberMask record_rtt(const Context& context, const AckFields& ack, AckResult& result);
+  void update_timers(const Context& context, const SentStripe& stripe, float skew);
   void resolve_members(SendConnection& connection, SentStripe& stripe, MemberMask members);
   void release_if_resolved(std::uint32_t stripe_id);
   void mark_lost(const Context& context, std::uint32_t stripe_id, MemberMask members);
@@ -175,8 +167,6 @@ class LossRecovery {
   Picoseconds fault_end_time_{0};
   std::uint64_t lossy_end_count_ = 0;  // Of Counters::data_packets.
 
-  // That of every stripe since none was unacknowledged, or kNoIndex if they differ.
-  std::uint32_t only_connection_index_ = kNoIndex;
   // An ACK from another leaf has come within the configured round trip and one queue.
   bool is_round_trip_confirmed_ = false;
 };

@@ -66,11 +66,7 @@ void RttEstimator::record_sample(const Sample& sample) {
   constexpr float kSmoothingGain = 0.125F;
   // One slow link must not hide behind the skew that it causes. A frequent skew counts in steps.
   const float skew = std::min(sample.skew, std::max(max_skew_step_, kMaxSkewGrowth * peak_skew_));
-  // The queues drain at the end of a step, when few samples are left to show it.
-  float decay = 2 * sample.remaining_count >= kPeakSampleCount
-                    ? 1.0F / kPeakSampleCount
-                    : 0.5F / static_cast<float>(sample.remaining_count);
-  decay = sample.keeps_peaks ? 0 : decay;
+  const float decay = sample.keeps_peaks ? 0 : 1.0F / kPeakSampleCount;
   if (is_unmeasured_) [[unlikely]] {
     is_unmeasured_ = false;
     peak_rtt_ = 0;

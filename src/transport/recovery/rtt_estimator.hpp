@@ -19,8 +19,6 @@ class RttEstimator {
     float first_rtt;  // The mean of the members that a stripe's first ACK reported.
     float skew;       // From there to its latest member.
     float queueing_delay;
-    // Samples that are still to come; only a small count matters.
-    std::uint32_t remaining_count = kPeakSampleCount;
     bool keeps_peaks = false;  // The maxima do not decay.
   };
   // A maximum forgets its excess over the samples within about this many of them.
