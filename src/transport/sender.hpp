@@ -263,7 +263,7 @@ class Sender {
   [[nodiscard]] float get_tail_duration() const;
   [[nodiscard]] std::uint32_t count_parity_rows(const NicContext& nic,
                                                 std::uint32_t connection_index) const;
-  [[nodiscard]] bool is_in_tail(const Profile& profile) const;
+  [[nodiscard]] bool is_in_tail(const Profile& profile, float share = 1) const;
   [[gnu::noinline]] void open_parity_block(const NicContext& nic, std::uint32_t connection_index);
   [[nodiscard]] bool has_ended(const ParityBlock& block) const;
   [[gnu::noinline]] bool poll_parity(NicContext& nic, const PathHealth& health, Picoseconds now,

@@ -1,16 +1,23 @@
 #include "transport/sender.hpp"
 
 namespace spray::transport {
+namespace {
+
+// A NIC's rows take the time of one packet in this many of its tail, at most.
+constexpr std::uint32_t kPacketsPerRow = 16;
+
+}  // namespace
 
 // A loss in this time before the end of the data is detected only after that end.
 float Sender::get_tail_duration() const {
   return 1.5F * convert_to_float(recovery_.get_rtt().get_query_timeout());
 }
 
-bool Sender::is_in_tail(const Profile& profile) const {
+// Whether the NIC's backlog is within the last `share` of its tail.
+bool Sender::is_in_tail(const Profile& profile, float share) const {
   return profile.sends_parity &&
          static_cast<float>(scheduler_.get_backlog_sum()) <=
-             get_tail_duration() * profile.byte_rate * profile.equal_uplink_share;
+             share * get_tail_duration() * profile.byte_rate * profile.equal_uplink_share;
 }
 
 // For a block of the connection's unsent packets of its current write. 0 if none is due.
@@ -29,7 +36,7 @@ std::uint32_t Sender::count_parity_rows(const NicContext& nic,
     return static_cast<float>(packet_count) <= tail_count ? std::min(budget, packet_count / 32) : 0;
   }
   // A row has the size of the packet with its index, so the rows must end before a short last one.
-  const std::uint32_t row_count = (packet_count + 15) / 16;
+  const std::uint32_t row_count = (packet_count - 1) / kPacketsPerRow + 1;
   const bool may_be_incast = connection.paths.has_many_senders && connection.has_unhinted_write;
   return recovery_.is_lossy(nic) && !may_be_incast ? row_count : std::min(budget, row_count);
 }
@@ -40,7 +47,11 @@ void Sender::open_parity_block(const NicContext& nic, std::uint32_t connection_i
   QueuedWrite& write = writes_[connection.writes.get_current_index()];
   const std::uint32_t row_count =
       std::min(count_parity_rows(nic, connection_index), kMaxParityRowCount);
-  if (row_count == 0) {
+  // The short blocks of many peers have denser rows, so only the last of them get any.
+  if (row_count == 0 ||
+      !is_in_tail(*nic.profile,
+                  static_cast<float>(connection.writes.count_current_packets(writes_)) /
+                      static_cast<float>(kPacketsPerRow * row_count))) {
     return;
   }
   std::erase_if(parity_blocks_, [&](const ParityBlock& block) { return has_ended(block); });

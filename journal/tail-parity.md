@@ -1,0 +1,70 @@
+# Parity over a NIC's last packets
+
+## Problem
+
+Only a retransmission repaired a loss, so one in a write's last round trip cost about 24 us, and the slowest NIC sets the step. With a loss of 1e-5 on each link, a 2 MB step took 64.5 us
+against 41.5 on a healthy fabric. [Loss recovery](../docs/loss-recovery.md#tail-parity) has the rules.
+
+## Design
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| When rows are sent | After the NIC's last data, when its ports would idle | One row after each 32 or 64 packets: a prototype made healthy steps about 1% longer, and could not repair two losses in a group |
+| Code | Up to eight XOR rows of a cyclic Hamming code over the whole tail | Reed-Solomon repairs any eight, but needs field multiplications and blocks of 255 packets. Not built |
+| Decoder | Accumulators that take each packet as it is placed | Reading the block back needs no mark on data packets. But 1 MB takes 10 us at the line rate, the memory may have other writers, and a served client's memory is in another process. Not built |
+| When to decode | As soon as the rows determine the missing packets | Waiting for late packets. Not built: the eager decoder also cuts the longest cables off a healthy write |
+| Evidence | The sender's own timer for the stripe | A report from the receiver, which cannot tell late from lost, and does not know the route |
+
+## Gains
+
+Mean of the steps' slowest writes in us, on typical hardware; the worst of three seeds.
+
+| Case | Without | With |
+| --- | ---: | ---: |
+GAINS
+
+On 27 further lossy jobs (3 seeds; 18 were completed), writes of 300 KB to 2 MB gained 3 to 35%, a 1 MB all-reduce 3 to 7%, and an all-to-all of 32 KiB 0 to 2%.
+A 16-to-1 incast of 200 KB gained 12% under background loss, and lost 3 to 4% beside dead links or a lossy leaf.
+
+## How many rows
+
+46 healthy jobs of 16 KiB to 16 MB, half on ideal hardware; change of the step time:
+
+| Rows | Mean | Worst with trimming |
+| --- | ---: | ---: |
+| One for each 128 packets of the write | -0.14% | +0.7% |
+| One for each 64 | -0.39% | +1.5% (16-to-1 incast) |
+| ... and at least one | -0.53% | +2.2% (all-to-all of 64 KiB) |
+HEALTHY
+
+A sender does not know how many others share its receiver until an ACK comes, so only the write's own size bounds the cost. Writes below 100 packets therefore get rows only once their NIC has seen a loss.
+
+## What failed
+
+- **1% of a write is not always harmless.** In a 15-to-1 incast on two planes, all 75 rows arrived within the last 20 us, and the receiver's pace fell to 77%. At a known bottleneck the rows now follow the tail at the granted rate.
+- **Rows between a paced NIC's stripes** took the uplinks from data: 0.8% on an oversubscribed all-to-all, and a recovery time of 838 us in place of 0. They now wait until all data is sent.
+- **Rows of a pairwise round, sent when the NIC next idled,** arrived 9 us into the next sender's slot. They are dropped instead.
+- **Parity hid a dead plane.** One-packet writes alternated with their rows in one rotation, and lost 932 packets where 160 are allowed. Repaired lone packets are now evidence, and rows avoid suspect planes and do not advance the rotation.
+- **Blaming a route at the stripe's timer,** as for a retransmitted packet, took the lossy all-reduce from 679 to 707 us. The blame now waits until the packet has failed to turn up.
+- **A stripe that outlives its write.** A repaired member stays outstanding. A restarted receiver's rejection of its late copy then stopped the connection for ever: 3 of 15,000 random call histories.
+  A change of the row counts hid the one seed that the suite had found, so the search was repeated before the fix. After it, 30,000 histories are clean.
+- **Wrong guess: the block's ACK raises the grant of the next incast.** Ignoring that grant changed one step in 27.
+
+## Rules that parity replaces
+
+One rule off at a time, with parity: the worst change among 18 lossy jobs, and 120 seeds of `survey_steps.py`.
+
+| Without | Lossy jobs | Survey | Decision |
+| --- | ---: | --- | --- |
+| The fast decay of the peaks at a step's end | +4.6% | With the next row: 2 runs over 1.05, both short incasts, which lose 4 and 10% over 12 seeds | Removed |
+| Early retransmission of a NIC's first lone packet to its only peer | | | Removed: it repeated packets on healthy fast links |
+| Another plane for the repeat of a whole stripe | +2.9% | 9 runs over 1.05 | Kept |
+| The shorter age limit of an idle NIC | +11.7% | | Kept |
+| The early timer of up to two packets | +9.5% | | Kept |
+| Early retransmission | +10.3% | | Kept |
+
+The rules that stay serve short writes and incasts, which get no rows. So the transport grew by about 500 lines, and lost 30.
+
+## Not done
+
+UDP sends no parity, and it was not measured there. A write that ends long before its NIC's backlog has none either, and rows do not cover a second trim of retransmissions.
