@@ -10,7 +10,7 @@
 namespace spray::forecast {
 namespace {
 
-enum class DrawPurpose : std::uint32_t { kExcess = 0x666f'7201, kProbability, kFailure };
+enum class DrawPurpose : std::uint32_t { kExcess = 0x666f'7201, kProbability, kFailure, kLateness };
 
 // The NICs take a few steps to use a repaired link fully.
 constexpr int kAftermathStepCount = 2;
@@ -96,7 +96,9 @@ void Course::add_steps(const StepLoads& loads, std::uint64_t max_count) {
   }
   const Picoseconds last_start = start_ + static_cast<std::int64_t>(run.count - 1) * run.period;
   previous_end_ = has_writes ? last_start + duration : previous_end_;
-  Picoseconds next_start = last_start + run.period;
+  Picoseconds next_start =
+      std::max(last_start + run.period + draw_lateness(run, kind),
+               last_start + std::min(run.period, ideal_end - start_ + round_trip));
   if (fails) {
     restart_job(tracker, state.leading_class, last_start);
     next_start = std::max(next_start, resume_time_);
@@ -129,6 +131,7 @@ Course::KindState& Course::get_kind_state(const StepRecord& step) {
     };
     const StepCost cost = costs_->get_cost(kind, step.ideal_time);
     state.excess = cost.excess.mean;
+    state.step_variance = cost.step_variance;
     state.added_time = Picoseconds{
         std::llround(get_quantile(cost.healthy_excess, get_van_der_corput_value(index_)) +
                      get_quantile(cost.excess, draw_quantile(DrawPurpose::kExcess)))};
@@ -147,6 +150,17 @@ std::uint64_t Course::draw_success_count(double probability) {
       hash_values(job_->get_scenario().seed, DrawPurpose::kFailure, index_, step_));
   return static_cast<std::uint64_t>(std::min(
       compute_log(1.0 - uniform) / std::min(compute_log(1.0 - probability), -1e-18), 1e18));
+}
+
+Picoseconds Course::draw_lateness(const StepRun& run, const KindState& kind) const {
+  const Scenario& scenario = job_->get_scenario();
+  if (index_ == 0 || run.period == scenario.job.step_period || run.first.ideal_time.count() == 0) {
+    return Picoseconds{0};
+  }
+  return Picoseconds{
+      std::llround(get_quantile({0.0, static_cast<double>(run.count) * kind.step_variance},
+                                convert_to_unit_interval(hash_values(
+                                    scenario.seed, DrawPurpose::kLateness, index_, step_))))};
 }
 
 void Course::record_steps(const StepRun& run, const IdealTracker& tracker, KindState& kind) {

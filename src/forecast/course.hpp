@@ -34,6 +34,7 @@ class Course {
     KindTotals totals;
     double excess = 0.0;
     Picoseconds added_time{0};  // To the ideal time with faults, for the start of the next step.
+    double step_variance = 0.0;
     double failure_probability = 0.0;
     std::uint64_t step_count = 0;
     std::uint64_t candidate_stride = 1;
@@ -52,6 +53,8 @@ class Course {
   KindState& get_kind_state(const StepRecord& step);
   // The number of steps before the next failure, if each has that `probability`.
   std::uint64_t draw_success_count(double probability);
+  // How much later `run` ends than its mean durations say; negative if earlier.
+  [[nodiscard]] Picoseconds draw_lateness(const StepRun& run, const KindState& kind) const;
   void record_steps(const StepRun& run, const IdealTracker& tracker, KindState& kind);
   void charge_steps(IdealTracker& tracker, const StepState& state, double excess,
                     std::uint64_t step_count);

@@ -391,12 +391,14 @@ StepCost Strata::estimate_cost(const StepKind& kind, Picoseconds ideal_time) con
   cost.healthy_excess = estimate_mean(*control);
   // The courses draw from a bounded range, which has to include the tails.
   cost.healthy_excess.variance *= 2;
+  cost.step_variance = estimate_variance(*control);
   const std::optional<std::size_t> index = find_stratum(kind);
   if (kind.event == StepEvent::kHealthy || !index || strata_[*index].excesses.values.empty()) {
     return cost;
   }
   const Stratum& stratum = strata_[*index];
   cost.excess = estimate_mean(stratum);
+  cost.step_variance = estimate_variance(stratum);
   cost.excess.mean -= cost.healthy_excess.mean;
   const double probability = stratum.failure_shares.get_mean();
   cost.failure_probability = {probability,

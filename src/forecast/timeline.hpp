@@ -52,6 +52,7 @@ struct StepCost {
   Estimate healthy_excess;  // Of a step without faults, over its ideal time.
   Estimate excess;          // What the transport loses beyond that and the overrun.
   Estimate failure_probability;
+  double step_variance = 0.0;  // Of one step's time about the sum of the two means.
 };
 
 struct CostModel {
