@@ -18,9 +18,10 @@ class LinkDirectoryTest : public NicFixture {
     EXPECT_TRUE(receiver_.set_local_link(get_profile(), encode_link(spine, plane), is_retired));
   }
   // Returns whether the sender requests the list.
-  [[nodiscard]] bool advertise_links(PeerLinks& links, std::uint32_t leaf = 1) {
+  [[nodiscard]] bool advertise_links(PeerLinks& links, std::uint32_t leaf = 1,
+                                     Picoseconds now = 1ms) {
     return sender_.record_advertisement(get_profile(), leaf, receiver_.get_advertisement(), links,
-                                        1ms);
+                                        now);
   }
   void send_list(std::uint32_t leaf = 1) {
     LinkListFields list = {0, UINT16_MAX, 0, {}};
@@ -73,6 +74,22 @@ TEST_F(LinkDirectoryTest, ConnectionsToOneLeafShareOneRequest) {
   EXPECT_EQ(find_planes(first, 20), 1 << 4);
   EXPECT_EQ(find_planes(second, 31), 1 << 7);
   EXPECT_EQ(find_planes(other_leaf, 20), 0);
+}
+
+TEST_F(LinkDirectoryTest, PeersThatDisagreeCauseNoFurtherRequests) {
+  for (const std::uint32_t spine : {3U, 20U, 31U}) {
+    set_link(spine, 0, true);
+  }
+  PeerLinks links;
+  EXPECT_TRUE(advertise_links(links));
+  // The list of another peer, which has two more links, arrives last.
+  set_link(4, 0, true);
+  set_link(5, 0, true);
+  send_list();
+  set_link(4, 0, false);
+  set_link(5, 0, false);
+  EXPECT_FALSE(advertise_links(links, 1, 2ms));
+  EXPECT_EQ(find_planes(links, 20), 1);
 }
 
 TEST_F(LinkDirectoryTest, MemoryIsBounded) {

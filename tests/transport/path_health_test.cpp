@@ -147,5 +147,24 @@ TEST(LinkArbiterTest, NeedsTwoRoutesThatShareOnlyTheLink) {
   EXPECT_TRUE(record_report(9, 1, 7));
 }
 
+TEST(LinkArbiterTest, EachLinkIsScannedByItsArbiterAlone) {
+  for (const NicPorts nic_ports : {NicPorts::kAllPlanes, NicPorts::kOnePlane}) {
+    const Topology topology(
+        {.host_count = 12, .nic_ports = nic_ports, .nics_per_leaf = 6, .spine_count = 20});
+    const Profile profile({}, topology, 1);
+    std::uint32_t link_count = 0;
+    for (const NicId id : topology.get_leaf_nics(1)) {
+      const NicContext nic(profile, id);
+      visit_planes(nic.location.plane_mask, [&](std::uint32_t plane) {
+        LinkArbiter::visit_spines(nic, plane, [&](std::uint32_t spine) {
+          EXPECT_EQ(LinkArbiter::find_arbiter(topology, 1, plane, spine), id);
+          ++link_count;
+        });
+      });
+    }
+    EXPECT_EQ(link_count, 8 * 20);
+  }
+}
+
 }  // namespace
 }  // namespace spray::transport

@@ -13,6 +13,7 @@ class DetourLimiter {
  public:
   // Until this is called, nothing is recorded and no detour is admitted.
   void allocate_state(const Profile& profile) {
+    spine_count_ = profile.label_count;
     shares_.resize(profile.plane_count);
     credits_.resize(std::size_t{profile.plane_count} * profile.label_count);
   }
@@ -43,13 +44,20 @@ class DetourLimiter {
     std::uint32_t best_spine = kNoIndex;
     int best_credit = kMinCredit - 1;
     std::uint32_t spine = nic.draw_label();
-    for (std::uint32_t count = 0; count < nic.profile->label_count; ++count) {
-      const int credit = shares_.empty() ? 0 : credits_[spine * shares_.size() + plane];
+    const std::uint32_t spine_count = nic.profile->label_count;
+    const std::uint32_t stride = nic.profile->port_stride % spine_count;
+    const std::int8_t* const credits = shares_.empty() ? nullptr : &credits_[get_index(plane, 0)];
+    std::int8_t max_credit = credits == nullptr ? 0 : kMinCredit;
+    for (std::uint32_t index = 0; credits != nullptr && index < spine_count; ++index) {
+      max_credit = std::max(max_credit, credits[index]);
+    }
+    for (std::uint32_t count = 0; count < spine_count && best_credit < max_credit; ++count) {
+      const int credit = credits == nullptr ? 0 : credits[spine];
       if (credit > best_credit && is_usable(spine)) {
         best_spine = spine;
         best_credit = credit;
       }
-      spine = (spine + nic.profile->port_stride) % nic.profile->label_count;
+      spine += stride - (spine + stride >= spine_count ? spine_count : 0);
     }
     return best_spine;
   }
@@ -60,8 +68,8 @@ class DetourLimiter {
       return false;
     }
     shares_[plane] = std::min(shares_[plane] + nic.profile->detour_gain, 1 + kMargin);
-    const bool is_admitted = credits_[spine * shares_.size() + plane] > 0 ||
-                             shares_[plane] > kMargin + nic.draw_fraction();
+    const bool is_admitted =
+        credits_[get_index(plane, spine)] > 0 || shares_[plane] > kMargin + nic.draw_fraction();
     add_credit(plane, spine, is_admitted ? -kDetourCost : 0);
     return is_admitted;
   }
@@ -72,7 +80,7 @@ class DetourLimiter {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(shares_, credits_);
+    archive(spine_count_, shares_, credits_);
   }
 
  private:
@@ -81,13 +89,17 @@ class DetourLimiter {
   // Added to each share, since a short queue marks only a few packets.
   static constexpr float kMargin = 0.25F;
 
+  [[nodiscard]] std::size_t get_index(std::uint32_t plane, std::uint32_t spine) const {
+    return std::size_t{plane} * spine_count_ + spine;
+  }
   void add_credit(std::uint32_t plane, std::uint32_t spine, int amount) {
-    std::int8_t& credit = credits_[spine * shares_.size() + plane];
+    std::int8_t& credit = credits_[get_index(plane, spine)];
     credit = static_cast<std::int8_t>(std::clamp(credit + amount, kMinCredit, INT8_MAX));
   }
 
+  std::uint32_t spine_count_ = 0;
   FlatArray<float> shares_;         // By plane.
-  FlatArray<std::int8_t> credits_;  // By spine, then plane.
+  FlatArray<std::int8_t> credits_;  // By plane, then spine.
 };
 
 }  // namespace spray::transport

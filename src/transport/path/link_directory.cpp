@@ -106,7 +106,7 @@ bool LinkDirectory::record_advertisement(const Profile& profile, std::uint32_t l
     set_filter(links);
     return false;
   }
-  const auto round = static_cast<std::uint16_t>(now / (2 * profile.round_trip));
+  const auto round = static_cast<std::uint8_t>(now / (2 * profile.round_trip));
   peer_links = has_leaf ? earlier : find_leaf(leaf_index);
   if (peer_links.spine_filter == 0) {
     if (leaves_.size() == kMaxLeafCount || remote_links_.size() >= kMaxRemoteLinkCount) {
@@ -116,7 +116,7 @@ bool LinkDirectory::record_advertisement(const Profile& profile, std::uint32_t l
     peer_links.handle = static_cast<std::uint16_t>(leaves_.size());
     const auto end = static_cast<std::uint16_t>(remote_links_.size());
     reserve_elements(leaves_, 1);
-    leaves_.push_back({leaf_index, end, end, 0, static_cast<std::uint16_t>(round - 1)});
+    leaves_.push_back({leaf_index, end, end, 0, static_cast<std::uint8_t>(round - 1), false});
     replace_links(leaves_.back(), 0, UINT16_MAX, {&earlier.handle, earlier.spine_filter != 0});
   }
   Leaf& leaf = leaves_[peer_links.handle];
@@ -124,12 +124,16 @@ bool LinkDirectory::record_advertisement(const Profile& profile, std::uint32_t l
     replace_links(leaf, latest_link, latest_link,
                   {&latest_link, !std::ranges::binary_search(get_links(leaf), latest_link)});
   }
-  if (leaf.digest == digest || remote_links_.size() >= kMaxRemoteLinkCount) {
+  // The NICs of a leaf can disagree, so a connection waits for only one list.
+  const auto waiting_digest = static_cast<std::uint16_t>(~digest);
+  const bool has_list = has_leaf && earlier.digest == waiting_digest && !leaf.is_requested;
+  if (leaf.digest == digest || has_list || remote_links_.size() >= kMaxRemoteLinkCount) {
     peer_links.digest = digest;
     set_filter(get_links(leaf));
     return false;
   }
-  peer_links.digest = leaf.digest;
+  peer_links.digest = waiting_digest;
+  leaf.is_requested = true;
   peer_links.spine_filter = kFullFilter;
   return std::exchange(leaf.request_round, round) != round;
 }
@@ -140,6 +144,7 @@ void LinkDirectory::record_list(std::uint32_t leaf, const LinkListFields& list) 
   if (const PeerLinks peer_links = find_leaf(leaf);
       peer_links.spine_filter != 0 && remote_links_.size() < kMaxRemoteLinkCount) {
     replace_links(leaves_[peer_links.handle], list.first, list.last, links);
+    leaves_[peer_links.handle].is_requested &= list.last != UINT16_MAX;
   }
 }
 

@@ -67,7 +67,8 @@ class LinkDirectory {
     std::uint16_t begin;  // In `remote_links_`.
     std::uint16_t end;
     std::uint16_t digest;
-    std::uint16_t request_round;  // The low bits of the latest request's time, in round trips.
+    std::uint8_t request_round;  // The low bits of the latest request's time, in 2 round trips.
+    bool is_requested;           // Until the list arrives.
   };
 
   [[nodiscard]] std::span<const LinkCode> get_links(const Leaf& leaf) const {

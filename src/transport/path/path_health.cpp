@@ -613,7 +613,8 @@ void PathHealth::run_table_timers(NicContext& nic, Picoseconds now) {
   next_timer_time_ =
       std::min(table_time_, directory_.get_local_links().empty() ? kNever : next_query_time_);
   publish_links(nic);
-  if (remote_peer_ != nic.id && profile.balances_planes()) {
+  // Beside traffic, the losses of data are better evidence.
+  if (now <= scan_end_time_ && remote_peer_ != nic.id && profile.balances_planes()) {
     record_silent_ports(nic, silent_planes, now);
   }
 }

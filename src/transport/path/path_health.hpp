@@ -211,9 +211,9 @@ class PathHealth {
   void visit_state(Archive& archive) {
     archive(next_timer_time_, table_time_, symptom_runs_, recent_peer_, remote_peer_,
             last_loss_leaf_, last_symptom_link_, table_, min_rtt_, next_report_time_, arbiter_,
-            tester_, next_test_time_, tests_peer_ports_, directory_, active_end_time_, wake_time_,
-            drains_, scan_time_, steps_, next_scan_packet_count_, next_query_time_, queried_link_,
-            unanswered_planes_);
+            scan_end_time_, tester_, next_test_time_, tests_peer_ports_, directory_,
+            active_end_time_, wake_time_, drains_, scan_time_, steps_, next_scan_packet_count_,
+            next_query_time_, queried_link_, unanswered_planes_);
   }
 
  private:
@@ -275,9 +275,10 @@ class PathHealth {
   [[gnu::noinline]] void update_peer_links(NicContext& nic, PeerPaths& paths,
                                            const PacketHeader& ack, Picoseconds now);
   void send_link_list(NicContext& nic, const PacketHeader& request) const;
+  // Those that are `is_ordered` take one plane for each link and destination.
   void send_link_packet(NicContext& nic, PacketKind kind, NicId destination, const LinkFields& link,
-                        std::uint8_t flags) const;
-  void send_notice(NicContext& nic, NicId destination, Component link) const;
+                        std::uint8_t flags, bool is_ordered = false) const;
+  void send_notice(NicContext& nic, NicId destination, Component link, bool is_ordered) const;
   // Notifies the leaf of the changes in the links whose arbiter this NIC is.
   void publish_links(NicContext& nic);
   bool set_local_link(const NicContext& nic, Component link, bool is_retired);
@@ -309,6 +310,7 @@ class PathHealth {
   DrainSchedule drains_;
   StepPredictor steps_;
   Picoseconds scan_time_ = kNever;
+  Picoseconds scan_end_time_{-1};
   std::uint64_t next_scan_packet_count_ = 0;  // Of Counters::data_packets.
   Picoseconds next_query_time_{0};
   Component queried_link_ = kNoComponent;  // Until its notice arrives.

@@ -95,25 +95,31 @@ void PathHealth::report_loss(NicContext& nic, const PeerPaths& paths, const Sent
 }
 
 void PathHealth::send_link_packet(NicContext& nic, PacketKind kind, NicId destination,
-                                  const LinkFields& link, std::uint8_t flags) const {
+                                  const LinkFields& link, std::uint8_t flags,
+                                  bool is_ordered) const {
   const PlaneMask usable_planes = get_usable_planes(nic);
   const PlaneMask planes =
       select_nonempty(usable_planes & ~(PlaneMask{1} << link.plane), usable_planes);
   const std::uint32_t spine_count = nic.profile->label_count;
   const std::uint32_t other_spine =
       (link.spine + 1 + nic.draw_below(spine_count - 1)) % spine_count;
-  PacketHeader& header = nic.queue_control_packet(
-      kind, destination, nic.ports.take_in_rotation(planes, 1), other_spine);
+  const PlaneMask plane = is_ordered
+                              ? PlaneMask{1} << find_next_plane(
+                                    planes, (link.spine + destination) % nic.profile->plane_count)
+                              : nic.ports.take_in_rotation(planes, 1);
+  PacketHeader& header = nic.queue_control_packet(kind, destination, plane, other_spine);
   header.flags = flags;
   header.link = link;
 }
 
-void PathHealth::send_notice(NicContext& nic, NicId destination, Component link) const {
+void PathHealth::send_notice(NicContext& nic, NicId destination, Component link,
+                             bool is_ordered) const {
   const ComponentHealth health = table_.get_health(link);
   send_link_packet(nic, PacketKind::kLinkNotice, destination, make_link_fields(nic, link),
                    health.is_retired() ? HeaderFlags::kIsLinkRetired
                    : health.is_lossy() ? HeaderFlags::kIsLinkLossy
-                                       : std::uint8_t{0});
+                                       : std::uint8_t{0},
+                   is_ordered);
 }
 
 void PathHealth::publish_links(NicContext& nic) {
@@ -125,7 +131,7 @@ void PathHealth::publish_links(NicContext& nic) {
     for (const NicId neighbor : nic.profile->topology->get_leaf_nics(nic.location.leaf)) {
       if (neighbor != nic.id &&
           (nic.profile->get_location(neighbor).plane_mask & link->get_plane_bit()) != 0) {
-        send_notice(nic, neighbor, *link);
+        send_notice(nic, neighbor, *link, /*is_ordered=*/true);
       }
     }
   }
@@ -184,7 +190,7 @@ void PathHealth::handle_report(NicContext& nic, Component link, const PacketHead
   const bool is_query = (header.flags & HeaderFlags::kIsLinkQuery) != 0;
   if (is_query ||
       (health.is_retired() && header.source == header.link.near_nic && header.source != nic.id)) {
-    send_notice(nic, header.source, link);
+    send_notice(nic, header.source, link, /*is_ordered=*/false);
   }
   if (is_query || health.get_state() == ComponentHealth::State::kDown) {
     return;
@@ -285,7 +291,8 @@ void PathHealth::scan_links(NicContext& nic, Picoseconds now) {
     }
   });
   next_scan_packet_count_ = nic.counters.data_packets + kPacketsPerScanProbe * probe_count;
-  active_end_time_ = std::max(active_end_time_, now + kScanRttCount * profile.round_trip);
+  scan_end_time_ = now + kScanRttCount * profile.round_trip;
+  active_end_time_ = std::max(active_end_time_, scan_end_time_);
 }
 
 }  // namespace spray::transport
