@@ -65,7 +65,7 @@ transport::TransportConfig parse_transport(const ValueReader& value) {
   table.read_size("mtu", config.mtu, transport::kMinMtu, transport::kMaxMtu);
   table.read_duration("timeout", config.timeout, 1us, kMaxDelay);
   table.read_integer("initial_sequence", config.initial_sequence, 0, UINT32_MAX);
-  table.read_integer("train_length", config.train_length, 0, transport::kMaxTrainLength);
+  table.read_integer("train_length", config.train_length, 1, transport::kMaxTrainLength);
   table.read_integer("queue_pairs", config.queue_pair_count, 1, kMaxQueuePairCount);
   parse_gains(table, config);
   return config;

@@ -124,7 +124,7 @@ void write_transport(TomlWriter& writer, const transport::TransportConfig& confi
   writer.write_literal("mtu", config.mtu);
   writer.write_duration("timeout", config.timeout);
   writer.write_literal("initial_sequence", config.initial_sequence);
-  if (config.train_length != 0) {
+  if (config.train_length != 1) {
     writer.write_literal("train_length", config.train_length);
   }
   if (config.queue_pair_count != 1) {

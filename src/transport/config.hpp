@@ -28,9 +28,10 @@ struct TransportConfig {
   Picoseconds timeout = std::chrono::milliseconds{100};
   // First sequence number of every connection; a value near 2^32 exercises wraparound.
   std::uint32_t initial_sequence = 0;
-  // Stripes of a train, or 0 for as many as the port buffers allow. 4 takes 6% off the main
-  // job's simulation and adds 1.8% to its step; it suits only surveys (journal/stripe-trains.md).
-  std::uint32_t train_length = 0;
+  // Stripes of a train. 2 takes about an eighth off the main job's simulation at the same step
+  // time. It is off because its bursts lower the pace after a fault: use it for surveys of step
+  // times, and not to judge P3 (journal/stripe-trains.md).
+  std::uint32_t train_length = 1;
 
   std::uint32_t queue_pair_count = 1;  // Of PathSelection::kEcmp.
   // Those that the scenario sets, in the order of list_gains.

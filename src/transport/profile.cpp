@@ -91,12 +91,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   }
 
   if (grants_rates && !paces_uplinks && port_count == kMaxStripeSize) {
-    // The senders of an all-to-all are out of step, so their trains queue at a receiver's port.
-    constexpr std::uint32_t kTrainsPerBuffer = 15;
-    const std::uint32_t safe_length =
-        has_trimming ? std::clamp(buffer_size / packet_size / kTrainsPerBuffer, 1U, kMaxTrainLength)
-                     : 1;
-    train_length = config.train_length != 0 ? config.train_length : safe_length;
+    train_length = config.train_length;
   }
 
   constexpr std::uint32_t kMaxWeighedRouteCount = 64;

@@ -106,7 +106,7 @@ def add_trains(generator: random.Random, scenario: Table) -> None:
     choose = generator.choice
     leaf_size, mtu = choose((2, 3, 4)), choose((256, 1024))
     scenario["fabric"] |= {"planes": 8, "nics_per_leaf": leaf_size, "spines": leaf_size}
-    scenario["transport"] |= {"mtu": mtu, "train_length": choose((0, 2, 3, 4))}
+    scenario["transport"] |= {"mtu": mtu, "train_length": choose((1, 2, 3, 4))}
     scenario["job"]["steps"] = choose((1, 2))
     size = 64 * mtu * leaf_size + choose((0, 1, generator.randrange(128 * mtu)))
     write_count = choose((1, 1, 2))
