@@ -108,3 +108,19 @@ Each remaining special rule, removed alone, on 237 of those fabrics (54 misses o
 - A hot leaf's links run at 99% with under 1% trims, where the windows kept them full with 3%. The experts take 1.026 against 1.012.
 - A window of P3 at 2 × 50G holds 15 to 30 packets. It is met only while the senders stay in step, which entropy labels do not achieve.
 - Priority is not reported to the arbiter.
+
+## Short rounds: a reserve for NICs that pause
+
+A ring of 16 rounds of 1 MB at 4:1 (256 NICs, typical hardware) takes 866 to 905 us for an ideal 660, and up to an eighth of its packets are trimmed. The loss is not only latency: capping every share at 1.15 and 1.3 times the equal one gave 808 and 777 us instead of 885.
+A NIC's measured rate includes its pause between two rounds, so the arbiter gives its share to the others, and it returns before a reply can make room.
+
+| For a NIC that has resumed within eight reports | Mean step of seeds 1 to 3, us | 60 random oversubscribed rings and windowed all-to-alls: mean, best, worst, over 1% slower |
+| --- | --- | --- |
+| Nothing (one step) | 885, 866, 905 | |
+| Its weight stays during a pause (one step) | 816, 762, 845 | |
+| Its demand is the line rate | 843, 844, 871 | |
+| ... and half an equal share stays reserved during a pause | 770, 774, 808 | 0.995, 0.74, 1.10, 16 |
+| ... only once some NIC's multiple is below 0.92 | 764, 813, 826 | 0.995, 0.78, 1.07, 8 |
+| ... below 0.8 | 826, 861, 863 | 0.998, 0.94, 1.05, 5 |
+
+It is not kept, since jobs with long pauses or windows lose what the ring gains. The commit "Reserve uplink shares for NICs that pause between short rounds" has the fourth row. A reserve in proportion to each NIC's measured duty cycle is untried.

@@ -75,4 +75,4 @@ A second attempt added headroom: for 40 us after a short write, the all-to-all l
 | 4 | 0.1 | Ignored | 1,118 | 340 |
 
 The trims end, but a round still takes 35 to 45 us instead of 21, and the first one 140 us behind the all-to-all's write. None reaches 1,070 us, so none is kept.
-Letting the leaf arbiter grant 1.2 or 1.5 times the uplinks does not help a ring of 16 rounds at 4:1 either (962 and 918 us against 912): a leaf's rings end each round together, and only staggering them would hide its latency.
+Letting the leaf arbiter grant 1.2 or 1.5 times the uplinks does not help a ring of 16 rounds at 4:1 either (962 and 918 us against 912); [the opposite does](leaf-arbiter.md#short-rounds-a-reserve-for-nics-that-pause).

@@ -83,15 +83,6 @@ TEST(LoadSharingTest, LongPathRunsAtTheLineRateOnceItIsMeasured) {
   EXPECT_LE(measure_repeat_share(text), 0.003);
 }
 
-// The NICs of a leaf pause between the rounds, and must not take each other's shares meanwhile.
-TEST(LoadSharingTest, ShortRoundsDoNotOverloadOversubscribedUplinks) {
-  EXPECT_LE(measure_repeat_share(R"(
-    fabric = { hosts = 16, spines = 8 }
-    hardware = { preset = "typical" }
-    traffic = [{ pattern = "ring", size = "1MB", rounds = 12, placement = "random" }])"),
-            0.025);
-}
-
 TEST(LoadSharingTest, IncastIntoABusyLeafDoesNotStarveItsLocalSenders) {
   const std::string_view text = R"(
     seed = 5

@@ -85,23 +85,12 @@ void LeafArbiter::apply_shares(NicContext& nic, const ShareFields& shares, Picos
 // The reply waits for the reports of NICs that start at the same time. They arrive half a local
 // round trip after the arbiter's own.
 void LeafArbiter::record_report(const NicContext& nic, const Report& report, Picoseconds now) {
-  // After this many reports without a pause, a NIC has measured its rate.
-  constexpr std::int64_t kMaxRoundIntervalCount = 8;
   const Profile& profile = *nic.profile;
   const auto found = std::ranges::find(reports_, report.nic, &Report::nic);
   const bool is_first =
       report.nic == nic.id &&
       std::ranges::none_of(reports_, [&](const Report& other) { return other.expiry_time > now; });
-  Report& entry = found != reports_.end() ? *found : reports_.emplace_back();
-  Rounds rounds = entry.expiry_time > now ? entry.rounds : Rounds{};
-  const float weight = report.demands.outgoing.weight;
-  if (rounds.weight != 0 && (weight != 0) != (entry.demands.outgoing.weight != 0)) {
-    rounds.is_recurring = weight != 0 ? now < rounds.end_time : rounds.is_recurring;
-    rounds.end_time = now + kMaxRoundIntervalCount * profile.demand_report_interval;
-  }
-  rounds.weight = weight != 0 ? weight : rounds.weight;
-  entry = report;
-  entry.rounds = rounds;
+  (found != reports_.end() ? *found : reports_.emplace_back()) = report;
   if (reply_time_ == kNever) {
     reply_time_ =
         now + (is_first ? profile.local_round_trip * 3 / 4 : profile.local_round_trip / 8);
@@ -113,7 +102,7 @@ void LeafArbiter::send_replies(NicContext& nic, Picoseconds now) {
   reply_time_ = kNever;
   std::erase_if(reports_, [&](const Report& report) { return report.expiry_time <= now; });
   const std::uint32_t plane_count = count_working_planes(nic.location.plane_mask);
-  const FlatArray<DemandFields> all_demands = compute_demands(profile, now);
+  const FlatArray<DemandFields> all_demands = compute_demands(profile);
   const Allocation outgoing = allocate_links(profile, all_demands, &DemandFields::outgoing);
   const Allocation incoming = allocate_links(profile, all_demands, &DemandFields::incoming);
   for (std::uint32_t index = 0; index < reports_.size(); ++index) {
@@ -153,8 +142,7 @@ std::uint32_t LeafArbiter::count_working_planes(PlaneMask planes) const {
 
 // A NIC that lags behind the others by over a round trip gets the weight with which it would finish
 // with them. A smaller lag is left alone: equal NICs keep equal rates, and thereby their phases.
-FlatArray<DemandFields> LeafArbiter::compute_demands(const Profile& profile,
-                                                     Picoseconds now) const {
+FlatArray<DemandFields> LeafArbiter::compute_demands(const Profile& profile) const {
   constexpr float kMaxWeightFactor = 4;
   const float tolerance =
       convert_to_float(profile.round_trip) * profile.byte_rate * profile.equal_uplink_share;
@@ -170,19 +158,6 @@ FlatArray<DemandFields> LeafArbiter::compute_demands(const Profile& profile,
     float& weight = demands.outgoing.weight;
     weight = std::max(weight, std::min((demands.unsent_size - tolerance) * weight_sum / unsent_sum,
                                        kMaxWeightFactor * weight));
-  }
-  // A NIC that pauses between short rounds measures too low a rate, and returns before a reply can
-  // make room for it. Its reserve is an entry beyond those of the reports.
-  for (std::uint32_t index = 0; index < reports_.size(); ++index) {
-    const Rounds& rounds = reports_[index].rounds;
-    if (!rounds.is_recurring || now >= rounds.end_time) {
-      continue;
-    }
-    if (all_demands[index].outgoing.weight != 0) {
-      all_demands[index].outgoing = {rounds.weight, 1, 0};
-    } else {
-      all_demands.push_back({{rounds.weight, profile.equal_uplink_share / 2, 0}, {}, 0});
-    }
   }
   return all_demands;
 }

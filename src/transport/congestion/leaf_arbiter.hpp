@@ -42,19 +42,11 @@ class LeafArbiter {
   // Reports have priority, so on a slow port they and their replies could displace all data.
   static constexpr std::uint8_t kMaxReportCount = 4;
 
-  // The pauses of a NIC's outgoing traffic, as between the rounds of a ring.
-  struct Rounds {
-    Picoseconds end_time{0};    // Until then, the latest start or end of a pause counts.
-    float weight = 0;           // The latest that was not 0.
-    bool is_recurring = false;  // The latest completed pause was short.
-  };
-
   struct Report {
     DemandFields demands;
     Picoseconds expiry_time;
     NicId nic;
     PlaneMask reply_planes;  // Empty once it is answered.
-    Rounds rounds{};
   };
 
   // The share of a NIC is `level` times its weight, or times `min_weight` if that is larger.
@@ -70,8 +62,7 @@ class LeafArbiter {
   void record_report(const NicContext& nic, const Report& report, Picoseconds now);
   void apply_shares(NicContext& nic, const ShareFields& shares, Picoseconds now);
   [[nodiscard]] std::uint32_t count_working_planes(PlaneMask planes) const;
-  [[nodiscard]] FlatArray<DemandFields> compute_demands(const Profile& profile,
-                                                        Picoseconds now) const;
+  [[nodiscard]] FlatArray<DemandFields> compute_demands(const Profile& profile) const;
   [[nodiscard]] static Allocation allocate_links(const Profile& profile,
                                                  std::span<const DemandFields> demands,
                                                  LeafDemand DemandFields::*direction);
