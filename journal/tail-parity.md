@@ -50,7 +50,7 @@ A sender does not know how many others share its receiver until an ACK comes, so
 - **Blaming a route at the stripe's timer,** as for a retransmitted packet, took the lossy all-reduce from 679 to 707 us. The blame now waits until the packet has failed to turn up.
 - **A stripe that outlives its write.** A repaired member stays outstanding. A restarted receiver's rejection of its late copy then stopped the connection for ever: 3 of 15,000 random call histories.
   A change of the row counts hid the one seed that the suite had found, so the search was repeated before the fix. After it, 30,000 histories are clean.
-- **Wrong guess: fewer blocks restore the pace of an all-to-all beside 10% dead links.** It is 84% for 20 us with parity, whether a NIC sends 64 rows or about 40.
+- **Wrong guess: the rows lowered the pace of an all-to-all beside 10% dead links to 84%.** It was the same with none sent. Trains had ended at the tail, which changed the order of turns; they now continue (86%). The bound on short blocks that came from that guess halves their rows, and stays.
 - **Wrong guess: the block's ACK raises the grant of the next incast.** Ignoring that grant changed one step in 27.
 
 ## Rules that parity replaces

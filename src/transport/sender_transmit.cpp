@@ -402,7 +402,8 @@ std::uint32_t Sender::count_train_stripes(const Profile& profile, const SendConn
     return 1;
   }
   const QueuedWrite& write = writes_[connection.writes.get_current_index()];
-  if (write.parity_row_count != 0 || is_in_tail(profile)) {
+  // A lone packet of a parity block counts as repaired if it has no ACK of its own.
+  if (count_bits(route.planes) == 1 && (write.parity_row_count != 0 || is_in_tail(profile))) {
     return 1;
   }
   const bool has_short_packet =

@@ -31,7 +31,7 @@ class StripeTrainTest : public testing::TestWithParam<std::uint32_t> {
     return network_.get_endpoint(kSender).get_counters().retransmitted_packets;
   }
 
-  // With parity, so short a backlog would be all tail, which has no trains.
+  // Parity packets would count as stripes of their own.
   TestNetwork network_{
       {.tail_parity = false, .initial_sequence = UINT32_MAX - 20, .train_length = GetParam()}};
   std::uint32_t ack_count_ = 0;
