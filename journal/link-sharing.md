@@ -54,7 +54,7 @@ At that size the table did not overflow, and 35% of the profile was the general 
 - **Notices on rotating planes.** A retirement and a restoration 1 us apart arrived in either order, a leaf's NICs then disagreed for good, and their senders requested lists without end: 4.2 of 20 million control packets.
 - **Deleting the rule of two reports.** It changes nothing in the survey, and on the field job it retires about as many healthy links as there are dead ones, for 256 R, after spurious losses at the start.
   Without it the field job has 1.6 million trims instead of 2.6, in a comparison that includes other changes. But a gray link under a ring loses 12 to 19 packets instead of 5 to 10, which fails `GrayLinkTest`. It stays.
-  Ending that hold-down when the arbiter's loss test loses nothing should keep both gains, and is not built.
+  Ending that hold-down when the arbiter's loss test loses nothing changed little on 256 hosts (1.023 of ideal against 1.022, and 2% fewer trims), and was not kept.
 - **Suspecting the arbiter's port whenever a link's siblings were silent.** Behind 95% loss a write took 59 ms instead of 25. Only a scan does so now.
 
 ## Flapping ports

@@ -77,7 +77,8 @@ TEST(ClosedFormTest, PacketsAreConservedAndQueuesStayWithinTheirLimits) {
     SCOPED_TRACE(seed);
     Scenario scenario = fuzz::generate_scenario(seed);
     scenario.job.step_period = 10s;
-    const RunSummary summary = run_staged(scenario);
+    // One more period drains the scan that the NICs send for a further step.
+    const RunSummary summary = run_model(Model(scenario), 1, (scenario.job.step_count + 1) * 10s);
     const metrics::PortTotals ports = summary.sum_ports();
     EXPECT_TRUE(summary.is_fabric_empty());
     EXPECT_EQ(summary.packets.dropped,

@@ -74,7 +74,8 @@ struct RunSummary {
   }
 };
 
-inline RunSummary run_model(const Model& model, std::uint32_t thread_count = 1) {
+inline RunSummary run_model(const Model& model, std::uint32_t thread_count = 1,
+                            Picoseconds min_end_time = {}) {
   RunSummary summary;
   run_simulation(
       model,
@@ -84,7 +85,8 @@ inline RunSummary run_model(const Model& model, std::uint32_t thread_count = 1) 
            [&](const Progress& progress) {
              summary.packets = progress.packets;
              ++summary.round_count;
-           }});
+           },
+       .min_end_time = min_end_time});
   return summary;
 }
 

@@ -19,6 +19,7 @@ RunOutcome run_simulation(const Model& model, const RunOptions& options) {
   std::iota(leaves.begin(), leaves.end(), 0);
   Partition partition(model, leaves, options.thread_count);
   StepController controller(model.scenario);
+  controller.set_min_step_start(model.scenario.job.step_count, options.min_end_time);
   // The admission has just checked, and a short run needs no more.
   auto memory_check_time = std::chrono::steady_clock::now() + std::chrono::milliseconds{10};
   for (RoundCommand command = controller.plan_round(); command.kind != RoundKind::kFinished;

@@ -25,6 +25,7 @@ struct RunOptions {
   std::function<void(metrics::ResultChunk)> handle_result;  // For each leaf, at each step's end.
   std::function<void(const Progress&)> handle_progress;     // After each round. Optional.
   const std::atomic<bool>* interrupt_flag = nullptr;        // Read before each round. Optional.
+  Picoseconds min_end_time{0};                              // Of the last step.
 };
 
 enum class RunOutcome : std::uint8_t { kFinished, kInterrupted };
