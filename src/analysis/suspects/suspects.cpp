@@ -192,12 +192,19 @@ class SuspectFinder {
     return assessment;
   }
 
-  // A few events in each plane are as likely those of some NICs.
-  [[nodiscard]] bool is_sparse_set(const Assessment& assessment) const {
+  // A few events in each plane are as likely those of some NICs. And a few lost control packets of
+  // a NIC in several planes can be all the traffic that faulty switches had.
+  [[nodiscard]] bool has_sparse_events(const Assessment& assessment) const {
     constexpr std::size_t kMinPlaneEventCount = 4;
     const std::vector<EventId> events = list_events(assessment.hypotheses);
-    return components_.is_switch_set(assessment.component) &&
-           events.size() < kMinPlaneEventCount * list_members(assessment.component, events).size();
+    if (components_.is_switch_set(assessment.component)) {
+      return events.size() <
+             kMinPlaneEventCount * list_members(assessment.component, events).size();
+    }
+    return components_.spans_planes(assessment.component) &&
+           static_cast<double>(events.size()) < kMinSampleSize &&
+           std::ranges::none_of(events,
+                                [&](EventId id) { return table_.get_events()[id].is_data; });
   }
 
   // An event has the time of its departure, which on a route between pods is long before it reaches
@@ -256,7 +263,7 @@ class SuspectFinder {
     }
     Assessment assessment =
         assess_component(component, std::move(faults), search_.compute_component_cost(component));
-    assessment.is_certain = is_certain && !is_sparse_set(assessment) &&
+    assessment.is_certain = is_certain && !has_sparse_events(assessment) &&
                             !is_blurred_by_pods(assessment) &&
                             !is_absent_from_logs(table_, assessment.hypotheses) &&
                             !errors_.is_behind_other_faults(component, assessment.hypotheses) &&
