@@ -226,21 +226,30 @@ Exposure ObservationTable::compute_exposure(const Population& population,
     return exposure;
   }
   const bool is_one_way = population.sides != kBothSides;
-  const double logged_count =
-      is_one_way ? StripeCounter(*this, {population.component, population.signal, kBothSides})
-                       .count_packets(log_.stripes.size())
-                 : exposure.total;
-  const double full_prior_count =
-      prior_stripe_count_ *
-      (components_.spans_planes(population.component) ? scenario_.fabric.plane_count : 1);
-  const double prior_count = full_prior_count / (is_one_way ? 2 : 1);
+  const auto get_prior_count = [&](ComponentId id) {
+    return prior_stripe_count_ * (components_.spans_planes(id) ? scenario_.fabric.plane_count : 1);
+  };
+  const double prior_count = get_prior_count(population.component) / (is_one_way ? 2 : 1);
   const double crossing_count =
       components_.get_site(population.component) == ComponentIndex::kFabricSite
           ? std::max(site_offsets_[1] / (static_cast<double>(log_.stripes.size()) + 1), 1.0)
           : 1.0;
-  const double scale =
-      crossing_count * estimate_total(population) / (logged_count + full_prior_count);
-  const double total = scale * (exposure.total + prior_count);
+  // Like estimate_total, a direction's share is that of all planes, which avoidance does not change.
+  const ComponentId reference =
+      is_port_signal(population.signal)
+          ? population.component
+          : components_.get_id(components_.get_site(population.component));
+  const auto count_logged_packets = [&](SideMask sides) {
+    return StripeCounter(*this, {reference, population.signal, sides})
+        .count_packets(log_.stripes.size());
+  };
+  const double reference_prior_count = get_prior_count(reference);
+  const double share =
+      is_one_way ? (count_logged_packets(population.sides) + reference_prior_count / 2) /
+                       (count_logged_packets(kBothSides) + reference_prior_count)
+                 : 1.0;
+  const double total = crossing_count * estimate_total(population) * share;
+  const double scale = total / (exposure.total + prior_count);
   const double clock_share = is_port_signal(population.signal) ? 0.0 : kEventClockShare;
   const auto estimate_count = [&](double count, std::uint32_t stripe_count, float rank) {
     const double run_share = stripe_count / std::max(static_cast<double>(log_.stripes.size()), 1.0);

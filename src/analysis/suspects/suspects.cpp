@@ -207,6 +207,13 @@ class SuspectFinder {
                                 [&](EventId id) { return table_.get_events()[id].is_data; });
   }
 
+  // One event in each plane says nothing about any switch of a set.
+  [[nodiscard]] bool is_set_of_stray_events(const Assessment& assessment) const {
+    const std::vector<EventId> events = list_events(assessment.hypotheses);
+    return components_.is_switch_set(assessment.component) &&
+           events.size() == list_members(assessment.component, events).size();
+  }
+
   // An event has the time of its departure, which on a route between pods is long before it reaches
   // the last links, so a brief fault does not fit the model. Nor does one among the links that
   // entropy labels select twice.
@@ -279,7 +286,7 @@ class SuspectFinder {
     }
     if (assessment.is_confirmed() && components_.is_switch_set(component)) {
       assess_members(assessment);
-    } else if (assessment.gain > kMinListedGain) {
+    } else if (assessment.gain > kMinListedGain && !is_set_of_stray_events(assessment)) {
       assessments_.push_back(std::move(assessment));
     }
     for (const auto& [id, survival] : survivals) {
