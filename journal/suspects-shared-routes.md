@@ -44,8 +44,10 @@ Each row is 2,000 seeds that its version was not tuned on:
 | Covers of leaves, pairs of NICs | 18000001 | 5 | 18 | 3,492 | 82.9% | 97.9% | 79.6% |
 | Final | 22000001 | 5 | 27 | 3,878 | 85.4% | 97.6% | 88.0% |
 | Final | 23000001 | 3 | 4 | 3,695 | 88.0% | 98.4% | 87.0% |
+| Final, with tail parity and the new path health | 24000001 | 3 | 24 | 3,712 | 87.3% | 97.9% | 86.1% |
+| The same; a NIC needs more than a few lost control packets | 25000001 | 2 | 1 | 3,910 | 89.0% | 98.1% | 86.3% |
 
-Together the final version has 8 healthy rows in 7,573, or 0.106%: at the target, not below it. Of the 51 seeds that any earlier version got wrong, 9 still are.
+Together these four sets have 13 healthy rows in 15,195, or 0.086%. So few rows do not show that the true rate is below 0.1%. Of the 51 seeds that any earlier version got wrong, 9 still are.
 
 The recall came back by recording which rule had left each true fault a candidate. Of 1,323 lasting faults, the joint replacement had cost 32 while a spine could be the rival, and then none;
 the spines' covers 25, and 11 without sets of spines; the small covers 17, and none with a prior on their size; the pooled test 19, and 7 without links that affect all their packets. About 100 are ties from the start, such as those of two leaves.
@@ -57,11 +59,15 @@ the spines' covers 25, and 11 without sets of spines; the small covers 17, and n
 - **Weighing logged events 16 times is enough for sampled runs.** One NIC had 4,442 reports against its link's 243 logged losses.
 - **One set of 2,000 seeds measures 0.1%.** One run can have seven wrong rows, and the same version gave 2 and 10.
 - **A larger margin is the cheap remedy.** On 16000001, a margin of 7 for 4 removed 2 of 11 rows and 1.1% of the recall; 13 removed 5, and 5.4%.
+- **A direction's share of the logged packets estimates its exposure.** A link's estimate is what it would carry if no sender avoided it, but a direction's had the avoidance in it.
+  So the two peers of a lossy link had 20% less exposure for the same packets, and gained 26 nats on 114 losses. The share is now that of all planes.
+  That came after the table: its last two sets' sampled runs then confirmed 210 of 288 lasting faults instead of 215, and still no healthy row.
 
 ## Still wrong
 
 - With entropy labels, a dead link on every leaf of a plane cannot be told from a spine.
 - Among many lossy NICs, a healthy one between them: four of the five rows of 22000001 are in that family.
+- With entropy labels, a NIC link for a delayed or dead spine or fabric link on its few routes. Asking such a link for several peers changed nothing.
 - The far end of a faulty link's routes in a sampled run.
 
 The rules added about 600 lines to a model that was already over its budget. Several of them say the same thing, that an explanation which covers the same events is a rival,

@@ -234,7 +234,8 @@ Exposure ObservationTable::compute_exposure(const Population& population,
       components_.get_site(population.component) == ComponentIndex::kFabricSite
           ? std::max(site_offsets_[1] / (static_cast<double>(log_.stripes.size()) + 1), 1.0)
           : 1.0;
-  // Like estimate_total, a direction's share is that of all planes, which avoidance does not change.
+  // Like estimate_total, a direction's share is that of all planes, which avoidance does not
+  // change.
   const ComponentId reference =
       is_port_signal(population.signal)
           ? population.component
@@ -244,10 +245,10 @@ Exposure ObservationTable::compute_exposure(const Population& population,
         .count_packets(log_.stripes.size());
   };
   const double reference_prior_count = get_prior_count(reference);
-  const double share =
-      is_one_way ? (count_logged_packets(population.sides) + reference_prior_count / 2) /
-                       (count_logged_packets(kBothSides) + reference_prior_count)
-                 : 1.0;
+  const double share = is_one_way
+                           ? (count_logged_packets(population.sides) + reference_prior_count / 2) /
+                                 (count_logged_packets(kBothSides) + reference_prior_count)
+                           : 1.0;
   const double total = crossing_count * estimate_total(population) * share;
   const double scale = total / (exposure.total + prior_count);
   const double clock_share = is_port_signal(population.signal) ? 0.0 : kEventClockShare;
