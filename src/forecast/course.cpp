@@ -59,6 +59,9 @@ void Course::add_steps(const StepLoads& loads, std::uint64_t max_count) {
   if (has_writes) {
     state = tracker.evaluate_step(loads, start_, previous_end_);
     track_aftermath(state);
+    if (state.event == StepEvent::kRemembered) {
+      max_count = std::min(max_count, memory_end_step_ - step_);
+    }
   }
   const bool is_healthy = state.event == StepEvent::kHealthy;
   StepRun run{
@@ -94,6 +97,12 @@ void Course::add_steps(const StepLoads& loads, std::uint64_t max_count) {
   if (!is_healthy) {
     charge_steps(tracker, state, kind.excess, run.count);
   }
+  for (const auto& [fault_class, share] : tracker.get_shares()) {
+    if (job_->is_lossy_class(fault_class)) {
+      lossy_class_ = fault_class;
+      memory_end_step_ = step_ + run.count + job_->count_remembering_steps();
+    }
+  }
   const Picoseconds last_start = start_ + static_cast<std::int64_t>(run.count - 1) * run.period;
   previous_end_ = has_writes ? last_start + duration : previous_end_;
   Picoseconds next_start =
@@ -114,6 +123,9 @@ void Course::track_aftermath(StepState& state) {
   } else if (aftermath_step_count_ != 0) {
     --aftermath_step_count_;
     state = {.event = StepEvent::kAftermath, .leading_class = previous_class_};
+  } else if (state.event == StepEvent::kHealthy && step_ < memory_end_step_) {
+    state.event = StepEvent::kRemembered;
+    state.leading_class = lossy_class_;
   }
 }
 
@@ -252,6 +264,7 @@ void Course::restart_job(IdealTracker& tracker, std::uint32_t fault_class,
     recent_steps_.clear();
     previous_end_ = Picoseconds{0};
     aftermath_step_count_ = 0;
+    memory_end_step_ = 0;
     is_uncertain_ = true;
   }
   const auto cost = static_cast<double>(lost_time.count());

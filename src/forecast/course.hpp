@@ -76,6 +76,9 @@ class Course {
   Picoseconds resume_time_{0};        // Of the last restart; checkpoints count from here.
   std::uint32_t previous_class_ = 0;  // The leading one of the last step with a fault.
   int aftermath_step_count_ = 0;      // The next steps that its faults may still slow down.
+  // The last lossy class, and the first step that no longer remembers its losses.
+  std::uint32_t lossy_class_ = 0;
+  std::uint64_t memory_end_step_ = 0;
   std::vector<StepRecord> recent_steps_;
   std::uint64_t iteration_count_ = 0;
   bool is_uncertain_ = false;

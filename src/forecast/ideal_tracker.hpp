@@ -16,11 +16,12 @@ namespace spray::forecast {
 // What a step meets, from the mildest to the worst.
 enum class StepEvent : std::uint8_t {
   kHealthy,
-  kAftermath,  // No fault is in effect, but one was in a recent step, or flaps.
-  kSteady,     // The NICs have had the chance to learn of every fault.
-  kUnnoticed,  // A silent fault has started since the previous step.
-  kOnset,      // A fault starts inside the step.
-  kStall,      // Faults take most of the step's ideal time.
+  kRemembered,  // No fault is in effect, but the NICs still remember the losses of one.
+  kAftermath,   // No fault is in effect, but one was in a recent step, or flaps.
+  kSteady,      // The NICs have had the chance to learn of every fault.
+  kUnnoticed,   // A silent fault has started since the previous step.
+  kOnset,       // A fault starts inside the step.
+  kStall,       // Faults take most of the step's ideal time.
   kFailure
 };
 

@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "cluster/system/parallel.hpp"
+#include "transport/recovery/loss_recovery.hpp"
 
 namespace spray::forecast {
 namespace {
@@ -122,6 +123,7 @@ void Job::find_fault_types() {
     } else if (!fault_class.incidents.empty()) {
       incident = fault_class.incidents.front();
     }
+    lossy_classes_.push_back(incident && is_lossy(incident->fault));
     fault_types_.push_back(incident ? types.emplace(get_key(*incident), index).first->second
                                     : index);
   }
@@ -139,6 +141,12 @@ std::uint64_t Job::count_drawn_steps() const {
   return has_draws(scenario) && write_count * static_cast<double>(step_count) <= kMaxDrawnWriteCount
              ? step_count
              : 0;
+}
+
+std::uint64_t Job::count_remembering_steps() const {
+  return static_cast<std::uint64_t>(static_cast<double>(transport::LossRecovery::kLossyPacketCount *
+                                                        get_scenario().fabric.get_nic_count()) /
+                                    std::max(plan_.get_packet_count(), 1.0));
 }
 
 BlockPattern Job::get_pattern(std::uint64_t step) const {

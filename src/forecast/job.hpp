@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -21,6 +20,12 @@ using ResourceKey = std::uint64_t;
 
 inline ResourceKey get_resource_key(metrics::Resource resource) {
   return static_cast<std::uint64_t>(resource.kind) << 32 | resource.index;
+}
+
+// Whether `fault` loses packets all along, and not only until the NICs have found it.
+inline bool is_lossy(const Fault& fault) {
+  return fault.kind == FaultKind::kDrop || fault.kind == FaultKind::kCorrupt ||
+         fault.kind == FaultKind::kFlap;
 }
 
 // The traffic of one step, without faults.
@@ -52,9 +57,10 @@ class Job {
   [[nodiscard]] std::uint32_t get_fault_type(std::uint32_t fault_class) const {
     return fault_types_[fault_class];
   }
-  // The data packets that a NIC sends in a step with all blocks, on average; positive.
-  [[nodiscard]] double get_nic_packet_count() const {
-    return std::max(plan_.get_packet_count(), 1.0) / get_scenario().fabric.get_nic_count();
+  // For how many steps a NIC remembers a loss, and sends more parity.
+  [[nodiscard]] std::uint64_t count_remembering_steps() const;
+  [[nodiscard]] bool is_lossy_class(std::uint32_t fault_class) const {
+    return lossy_classes_[fault_class];
   }
   [[nodiscard]] Picoseconds get_duration() const { return streamed_.duration; }
   [[nodiscard]] std::uint32_t get_thread_count() const { return thread_count_; }
@@ -88,7 +94,8 @@ class Job {
   std::uint32_t thread_count_;
   Topology topology_;
   workload::TrafficPlan plan_;
-  std::vector<std::uint32_t> fault_types_;     // By class.
+  std::vector<std::uint32_t> fault_types_;  // By class.
+  std::vector<bool> lossy_classes_;
   std::vector<std::uint32_t> step_intervals_;  // The distinct values of `every` above 1.
   std::uint64_t drawn_step_count_ = 0;
   std::vector<StepLoads> cached_loads_;  // Of the first drawn steps.

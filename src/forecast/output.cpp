@@ -24,7 +24,7 @@ constexpr std::size_t kMaxPageClassCount = 100;
 constexpr std::size_t kMaxChartedClassCount = 6;
 
 constexpr auto kEventNames = std::to_array<std::string_view>(
-    {"healthy", "aftermath", "steady", "unnoticed", "onset", "stall", "failure"});
+    {"healthy", "remembered", "aftermath", "steady", "unnoticed", "onset", "stall", "failure"});
 
 std::int64_t round_to_nanoseconds(double time) { return std::llround(time / 1e3); }
 

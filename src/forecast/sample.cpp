@@ -8,7 +8,6 @@
 #include "base/error.hpp"
 #include "forecast/incident_stream.hpp"
 #include "scenario/limits.hpp"
-#include "transport/recovery/loss_recovery.hpp"
 
 namespace spray::forecast {
 namespace {
@@ -50,11 +49,6 @@ ClassifiedIncident skip_earlier_flaps(ClassifiedIncident incident, Picoseconds t
 // first step of a sample replays the latest faults of that time that lose packets all along.
 constexpr std::size_t kMaxReplayedCount = 16;
 
-bool is_replayable(const Fault& fault) {
-  return fault.kind == FaultKind::kDrop || fault.kind == FaultKind::kCorrupt ||
-         fault.kind == FaultKind::kFlap;
-}
-
 // Collects the faults of one sample.
 class FaultCollector {
  public:
@@ -65,8 +59,7 @@ class FaultCollector {
         history_start_(min_end_time_) {
     // A replay needs a further step to subside.
     if (sample.warm_up_count > 1) {
-      const double step_count =
-          transport::LossRecovery::kLossyPacketCount / job.get_nic_packet_count();
+      const auto step_count = static_cast<double>(job.count_remembering_steps());
       history_start_ -= Picoseconds{static_cast<std::int64_t>(
           std::min(step_count * static_cast<double>(get_step_period(sample).count()),
                    static_cast<double>(start_time_.count())))};
@@ -84,7 +77,7 @@ class FaultCollector {
     }
     if (incident.fault.end > min_end_time_) {
       skip_earlier_flaps(incident, min_end_time_).append_faults(sample_->faults);
-    } else if (is_replayable(incident.fault)) {
+    } else if (is_lossy(incident.fault)) {
       history_.push_back(incident);
     }
     if (history_.size() > kMaxReplayedCount) {

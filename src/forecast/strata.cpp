@@ -65,6 +65,7 @@ double guess_deviation(const Job& job, StepEvent event, double ideal_time, doubl
   const double noise = 0.01 * ideal_time + 0.1 * round_trip;
   switch (event) {
     case StepEvent::kHealthy:
+    case StepEvent::kRemembered:
       return noise;
     case StepEvent::kAftermath:
       return noise + 0.1 * round_trip;

@@ -142,6 +142,21 @@ TEST(TimelineTest, OverlappingFaultsDivideTheLossByWhatEachCostsAlone) {
               compute_loss(first) / compute_loss(second), 1e-3);
 }
 
+// A NIC sends 1,024 packets a step, so it remembers a loss for 97 steps.
+TEST(TimelineTest, StepsThatRememberALossHaveTheirOwnKind) {
+  const Forecast forecast = make_forecast(
+      kRingJob, 1h,
+      {"fault.0={target='fabric-link', kind='drop', probability=0.1, duration='1s'}"});
+
+  std::map<StepEvent, double> counts;
+  for (const auto& [kind, totals] : forecast.get_timeline().kinds) {
+    counts[kind.event] += totals.step_count;
+  }
+  EXPECT_EQ(counts[StepEvent::kAftermath], 2);
+  EXPECT_EQ(counts[StepEvent::kRemembered], 95);
+  EXPECT_EQ(counts[StepEvent::kHealthy], 12'000 - 4 - 97);
+}
+
 TEST(TimelineTest, MonthHasNoLimitOfFaults) {
   const Forecast forecast = make_forecast(
       kRingJob, 720h,
