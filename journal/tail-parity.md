@@ -41,6 +41,11 @@ A 16-to-1 incast of 200 KB gained 12% under background loss, and lost 3 to 4% be
 
 A sender does not know how many others share its receiver until an ACK comes, so only the write's own size bounds the cost. Writes below 100 packets therefore get rows only once their NIC has seen a loss.
 
+## Cost in the simulator
+
+Without link-time optimization. The main job on 256 hosts, in groups of 256, takes 0.02 and 0.07% more simulated time on two seeds, with 0.03% more packets. On 64 hosts it runs 1.0% more instructions (cachegrind).
+The lossy 2 MB step, which is all tail, runs 21% more: a block's packets take the general path, and each goes through the decoder. The accumulators are 256 KiB in each direction, and are not counted as connection state.
+
 ## What failed
 
 - **1% of a write is not always harmless.** In a 15-to-1 incast on two planes, all 75 rows arrived within the last 20 us, and the receiver's pace fell to 77%. At a known bottleneck the rows now follow the tail at the granted rate.
@@ -66,8 +71,8 @@ One rule off at a time, with parity: the worst change among 19 lossy jobs, and 1
 | The early timer of up to two packets | +9.5% | | Kept |
 | Early retransmission | +10.3% | | Kept |
 
-The rules that stay serve short writes and incasts, which get no rows. So the transport grew by about 500 lines, and lost 30.
+The rules that stay serve short writes and incasts, which get no rows. So the transport grew by about 550 lines.
 
 ## Not done
 
-UDP sends no parity, and it was not measured there. A write that ends long before its NIC's backlog has none either, and rows do not cover a second trim of retransmissions.
+The C API has no counter of rows. UDP sends no parity, and it was not measured there. A write that ends long before its NIC's backlog has none either, and rows do not cover a second trim of retransmissions.
