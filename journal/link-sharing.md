@@ -34,7 +34,9 @@ A list of one link stays in the connection, so a dead spine allocates nothing on
 
 ## The field job
 
-On 512 hosts with 164 dead links it takes 1.016 of ideal, and the same job without them and without background loss 1.015. On 1,024 NICs with smaller writes, in seconds on one thread of a loaded machine:
+On 512 hosts with 164 dead links and trains of 2, it takes 1.018 of ideal, 232 processor seconds and 1.65 GiB. The same job without those links and without background loss takes 1.015, 154 s and 1.36 GiB.
+That is one pair of runs on a loaded machine, and 1.5 times the time against a target of 1.3. In an earlier profile the filter for background loss took 4%, and the search for detours and the lists 9%;
+the rest of the excess is probably the detours' single-packet stripes, the trains that retransmissions split, and their ACKs. On 1,024 NICs with smaller writes, in seconds on one thread of a loaded machine:
 
 | Change | Field | Main job's faults only | Field's slowdown |
 | --- | ---: | ---: | ---: |
