@@ -277,8 +277,10 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   const std::uint32_t sequence_range =
       std::min(profile.sequence_range + 3 * excess_count, profile.max_sequence_range);
   apply_slot(lost_stripe, limit);
-  // The timers did not know the round trip when they expired, and the ACK can still come.
-  if (excess_count > profile.sequence_range / 4 && follows_fault(lost_stripe)) [[unlikely]] {
+  // The timers did not know the round trip when they expired, and the ACK can still come. A
+  // placed member shows a faster plane, and a write's last packets are worth a second copy.
+  if (excess_count > profile.sequence_range / 4 && follows_fault(lost_stripe) &&
+      !lost_stripe->has_placed_member && connection.writes.has_unsent_packets()) [[unlikely]] {
     limit.time =
         std::max(limit.time, lost_stripe->send_time + profile.loss_deadline +
                                  convert_to_duration(health.get_min_rtt(nic, connection.paths)));
