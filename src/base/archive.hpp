@@ -74,6 +74,10 @@ class ArchiveWriter : public Archive<ArchiveWriter> {
   [[gnu::noinline]] void transfer_bytes(const void* data, std::size_t size) {
     const auto* bytes = static_cast<const std::byte*>(data);
     if (output_ != nullptr) {
+      // The few fields after a large array would otherwise double its storage.
+      if (constexpr std::size_t kSlackSize = 4096; size > output_->capacity() + kSlackSize) {
+        output_->reserve(output_->size() + size + kSlackSize);
+      }
       output_->insert(output_->end(), bytes, bytes + size);
     } else {
       sink_({bytes, size});

@@ -33,17 +33,25 @@ TEST(EstimateTest, LossesAreUnavoidableOnlyWhileEveryPlaneHasThem) {
   EXPECT_DOUBLE_EQ(estimate_rates("1ms").mean, 0.04);
 }
 
-std::uint64_t estimate_size_with_lossy_planes(int plane_count, double probability,
-                                              const std::string& duration = "1h") {
-  const Model model(parse_scenario(R"(
+Scenario make_lossy_planes(int plane_count, double probability,
+                           const std::string& duration = "1h") {
+  return parse_scenario(R"(
     fabric = { hosts = 4, nics_per_leaf = 8, planes = 8 }
     job = { steps = 3 }
     traffic = [{ pattern = "all-to-all", size = "7MB" }]
     fault = [{ target = "plane", kind = "drop", probability = )" +
-                                   std::to_string(probability) +
-                                   ", count = " + std::to_string(plane_count) + ", duration = '" +
-                                   duration + "' }]"));
+                        std::to_string(probability) + ", count = " + std::to_string(plane_count) +
+                        ", duration = '" + duration + "' }]");
+}
+
+std::uint64_t estimate_size_with_lossy_planes(int plane_count, double probability,
+                                              const std::string& duration = "1h") {
+  const Model model(make_lossy_planes(plane_count, probability, duration));
   return estimate_leaf_memory_size(model, /*leaf=*/0);
+}
+
+std::uint64_t estimate_run_size(const Scenario& scenario) {
+  return estimate_memory_size(Model(scenario), /*thread_count=*/1);
 }
 
 TEST(EstimateTest, OneHealthyPlaneDoesNotHideTheLossesOfTheOthers) {
@@ -56,6 +64,8 @@ TEST(EstimateTest, BriefLossIsNotCountedForAWholeStep) {
   for (const int plane_count : {7, 8}) {
     EXPECT_LT(estimate_size_with_lossy_planes(plane_count, 0.3, "5us"),
               estimate_size_with_lossy_planes(1, 1.0) * 2);
+    EXPECT_LT(estimate_run_size(make_lossy_planes(plane_count, 0.3, "5us")),
+              estimate_run_size(make_lossy_planes(1, 1.0)) * 2);
   }
 }
 
@@ -70,6 +80,8 @@ TEST(EstimateTest, DeliveryLogOfOneLeafIsBounded) {
 
 TEST(EstimateTest, RetiredPlanesDoNotMultiplyTheMemoryEstimate) {
   EXPECT_LT(estimate_size_with_lossy_planes(4, 1.0), estimate_size_with_lossy_planes(1, 1.0) * 2);
+  EXPECT_LT(estimate_run_size(make_lossy_planes(4, 1.0)),
+            estimate_run_size(make_lossy_planes(1, 1.0)) * 2);
 }
 
 TEST(EstimateTest, WideLossesRaiseTheMemoryEstimate) {

@@ -129,7 +129,9 @@ void RunDirectory::remove_local_images() const {
 
 void RunDirectory::save_record() {
   record_.wall_seconds = get_wall_seconds();
+  record_.writer_state = Bytes();
   record_.writer_state = serialize_values(*writer_);
+  record_.writer_state.shrink_to_fit();
   replace_private_file(get_record_path(get_path()), encode_run_record(record_));
 }
 
