@@ -81,3 +81,15 @@ The job took 90.5 s from the last join, against 151 s on another cluster before;
 
 On the coordinator's machine the tunnel's two processes took 35% of one core, and each socket thread 3%. So the limit is the machine that its hypervisor delays most, which changes within seconds. At the mean owner's 23 ms the
 rounds alone would take 37 s. [survivor-replay.md](survivor-replay.md) answers the other two questions.
+
+## Four local workers
+
+The main job with 2,048 hosts and default options on a quiet machine of 32 cores, alternately. Each pair had one digest.
+
+| Commit | One process, s | Four workers of 8 threads, s | Ratio | Packing and sockets |
+| --- | --- | --- | --- | --- |
+| 3826fe29 | 42.9, 39.8, 38.6 | 65.8, 61.9, 62.0 | 1.53, 1.55, 1.61 | 32% of a round |
+| 9b841bb2 | 35.0, 35.2, 34.4 | 45.7, 44.1, 42.8 | 1.31, 1.25, 1.24 | 12% |
+
+The target of 1.15 is missed. Besides those 12%, checkpoints take 3%, which one process does not have, and an owner waits for 6 to 7%: its threads cannot take another worker's leaves.
+Sharing the outboxes through memory would remove most of the 12%, and is the next step.
