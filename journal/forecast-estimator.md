@@ -1,0 +1,87 @@
+# The forecast's estimator
+
+## Problem
+
+A month has 8.6 million steps, and a full-size step costs a cluster most of a minute. The lost time has to come from about 40 simulated steps,
+and in small jobs from 5% of the steps with a median error of 5% and a 95% interval that holds.
+
+The earlier study (60 of 12,000 steps, 1.8% median error) took its samples from the full run, so they had the transport's whole history, and its ideal times explained 86% of the loss.
+Neither holds in general. In half of the scenarios that bench/forecast draws, the ideal times explain under 70%, often nothing.
+
+## The timeline
+
+| Option | Result |
+| --- | --- |
+| The whole bound for each change of fault state | Not tried: one full-size step takes 17 s of CPU time, and a month has 517,000 changes |
+| Each resource's fault-free busy periods, bounded again only where a fault is | Chosen. 22 s of CPU time for the month, of which 17 s are the one step's loads. It shares `ResourceLoad` with the report's fault costs |
+| Only NIC ports and leaf links as resources | Wrong. Two NICs that have lost different planes stall or fail together: two of 60 scenarios were 66% and 92% low, with intervals under 1%. Connections between impaired NICs are now bounded too, and both are within 0.3% |
+| One step's jitter and sizes for all steps | Only above 50 million writes. With 20 us of jitter, the same dead port adds 5 to 25 us to a 200 us step, which the samples would have to average out |
+
+A step's start depends on the earlier ones under `compute_time` or after an overrun. An integral over the phase fails for a stall, which resets the phase.
+Several courses with slightly different step times need no such case, and their spread is the variance. At first they differed only by the error of each stratum's mean.
+A scenario with many stalls was then 28% low with an interval of 5%; with each step's own variance its interval is 23%.
+
+## Sampling
+
+100 steps of 2,000, on seeds 1 to 60, before tail parity and the link scan. W is the warm-up, and M the measured steps of a sample. A second value is another draw of the same design.
+
+| Design | Median error | Covered of 60 |
+| --- | --- | --- |
+| W 2, M 1, without connections | 4.5% | 46 |
+| W 2, M 1 | 4.3%, 3.8% | 48, 48 |
+| W 1, M 1 | 3.4% | 46 |
+| W 2, M 4 of the same kind | 3.0% | 51 |
+| W 2, M 8 of the same kind | 4.7% | 53 |
+| W 5, M 4 of the same kind | 3.9% | 55 |
+| W 2, M 6 of any kind with faults, each for its own stratum; an aftermath of two steps | 4.8%, 4.4% | 53, 53 |
+| The same with M 3 (chosen) | 2.5%, 2.5%, 6.2% | 53, 56, 54 |
+
+The third value of the last row also has a first allowance for history. It shows that the differences between the rows are about as large as those between two draws:
+the median lies on the edge between the scenarios that the ideal times explain (errors near 1%) and the others (10% to 20%). I first took 2.5% for a gain.
+
+W stays 2 because the link scan needs two steps to learn the period.
+
+## The transport's memory
+
+This is the main error, and I had expected noise to be. A sample differs from the same step of the full run in one direction:
+
+- Before the scan, repaired links stayed avoided for hundreds of steps (one scenario 51% low), and silently dead ones took many steps to learn (another 270% high).
+- With tail parity, a NIC that has lost a packet sends more parity for 100,000 packets. That also hides a slow link, so cold samples of `degrade` faults were far too costly.
+- A fault shifts the healthy steps after it by up to 2 us, against a control run. If faults cost under 1 us a step, this decides the full run's figure, which can be negative.
+
+Seeds 1 to 40 with parity and the scan:
+
+| Change | Median error | 90th percentile | Covered of 40 | Seeds 15, 17, 18, 23 |
+| --- | --- | --- | --- | --- |
+| None | 8.7% | 97% | 31 | +66%, +320%, +295%, +147% |
+| The first warm-up step replays the last 16 lossy faults | 8.2% | 56% | 34 | +37%, +102%, +89%, +53% |
+
+What remains is in the interval: 45% of the transport's loss over W, and 15% of a healthy step's deviation. I fitted both by eye to the misses of these seeds and of the independent check's.
+That the first falls as 1/W rests on two scenarios, at W 2 and 5. W grows with the sample and later samples supersede earlier ones, since `--precision 0.07` was otherwise not reached in 5,000 steps.
+
+Not built: one run that splices many excerpts of the job. It would accumulate the long memory and pay for the cold step once, but needs a scenario with a list of step indices.
+Pairing each sample with the same step without faults was rejected from the full runs: the deviation with faults is several times the healthy one in most scenarios.
+
+## Held-out results
+
+Each set was new when it ran, with the transport of its time; each led to the next change.
+
+| Seeds | Estimator | Median error | Covered of 40 |
+| --- | --- | --- | --- |
+| 1001 to 1040 | With the replay and both allowances | 7.3% | 38 |
+| 2001 to 2040 | With each step's own variance in the courses | 4.3% | 34 |
+| The same, no longer held out | With a stratum for the steps that remember a loss | 3.5% | 37 |
+| 3001 to 3040 | The same; final | 8.6% | 37 |
+
+So the interval meets its target, and the median error does not. Three of the second set's misses were 52% to 60% low because the parity after a loss costs every healthy step about 1 us:
+I had put that into the allowance for drift, although samples can measure it. With the stratum they are 22%, 22% and 0% off, while several other scenarios got noisier.
+
+The median depends on the mix. In the first two sets together it is 0.7% where the ideal times explain 70% or more (41 scenarios), and 20% elsewhere (39).
+There a step's excess deviates by about its mean, so 30 independent values cannot give 5%.
+
+A month of the main job's traffic on 128 NICs, with steps of 2.6 ms, gave 0.112%, 0.112% and 0.114% from 30, 40 and 160 steps, with half-widths of 7%, 6% and 6%. It has no full run.
+
+## Known gaps
+
+- A NIC that fails between a step's ideal end and its real end stalls that step, and the timeline misses it: 8% of one scenario's loss.
+- A flap with a period above the step's ideal time is evaluated in every step. A month of one such flap takes tens of seconds for each round.
