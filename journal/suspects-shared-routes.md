@@ -62,6 +62,8 @@ the spines' covers 25, and 11 without sets of spines; the small covers 17, and n
 - **A direction's share of the logged packets estimates its exposure.** A link's estimate is what it would carry if no sender avoided it, but a direction's had the avoidance in it.
   So the two peers of a lossy link had 20% less exposure for the same packets, and gained 26 nats on 114 losses. The share is now that of all planes.
   That came after the table: its last two sets' sampled runs then confirmed 210 of 288 lasting faults instead of 215, and still no healthy row.
+- **All packets late means the link itself.** With entropy labels, a connection's control packets can all have one label, so only its data counts for that rule.
+- **A fault explains reports in its own plane only.** Two dead leaves made a sender report losses in the other planes too, which listed its NIC.
 
 ## Still wrong
 

@@ -73,6 +73,7 @@ BySignal<double> bound_survivals(const Scenario& scenario, const ObservationTabl
 ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table,
                          const Model& model)
     : table_(table),
+      plane_count_(scenario.fabric.plane_count),
       blur_time_(2 * scenario.fabric.get_unloaded_round_trip() + scenario.fabric.signal_delay +
                  3 * scenario.fabric.get_min_rate().compute_serialization_delay(
                          scenario.fabric.port_buffer_size)) {
@@ -110,9 +111,13 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
 bool ModelErrors::is_behind_pooled_faults(ComponentId component,
                                           std::span<const Hypothesis> hypotheses) const {
   const ComponentIndex& components = table_.get_components();
-  // A connection has several labels, so a faulty link among them does not affect all its packets.
+  // A connection's data has several labels, so a faulty link among them does not affect all of it.
+  // Its control packets can all have one label.
   constexpr double kMaxPooledProbability = 0.9;
-  if (get_largest_hypothesis(hypotheses).probability > kMaxPooledProbability ||
+  const Hypothesis& largest = get_largest_hypothesis(hypotheses);
+  const bool has_data = std::ranges::any_of(
+      largest.events, [&](EventId id) { return table_.get_events()[id].is_data; });
+  if ((has_data && largest.probability > kMaxPooledProbability) ||
       components.spans_planes(component) ||
       components.get_site(component) == ComponentIndex::kFabricSite) {
     return false;
@@ -201,32 +206,39 @@ double ModelErrors::bound_survival(ComponentId component, EventId id) const {
   const Event& event = table_.get_events()[id];
   const double weight = findings_.at(component).weight;
   double survival = 1.0;
-  table_.get_components().visit_components(
-      event.route, event.plane, [&](ComponentId other, SideMask sides) {
-        const auto entry = findings_.find(other);
-        // Of two with one weight, the wider has the lower id.
-        if (entry == findings_.end() ||
-            std::pair{entry->second.weight, component} <= std::pair{weight, other}) {
-          return;
-        }
-        for (const auto& [hypothesis, is_fault, duration, survivals] : entry->second.influences) {
-          std::size_t near_count = 0;
-          for (auto interval = std::ranges::lower_bound(
-                   hypothesis->intervals, event.time - duration - blur_time_, {}, &Interval::end);
-               interval != hypothesis->intervals.end() &&
-               interval->begin - blur_time_ <= event.time;
-               ++interval) {
-            near_count += interval->event_count;
-          }
-          // A stray interval of a fault says little.
-          const auto usual_count = static_cast<double>(
-              std::ranges::max(hypothesis->intervals, {}, &Interval::event_count).event_count);
-          if ((hypothesis->population.sides & sides) != 0 && near_count != 0 &&
-              static_cast<double>(near_count) >= kMinEventShare * std::min(weight, usual_count)) {
-            survival = std::min(survival, survivals[event.signal]);
-          }
-        }
-      });
+  const auto apply_influences = [&](ComponentId other, SideMask sides) {
+    const auto entry = findings_.find(other);
+    // Of two with one weight, the wider has the lower id.
+    if (entry == findings_.end() ||
+        std::pair{entry->second.weight, component} <= std::pair{weight, other}) {
+      return;
+    }
+    for (const auto& [hypothesis, is_fault, duration, survivals] : entry->second.influences) {
+      std::size_t near_count = 0;
+      for (auto interval = std::ranges::lower_bound(
+               hypothesis->intervals, event.time - duration - blur_time_, {}, &Interval::end);
+           interval != hypothesis->intervals.end() && interval->begin - blur_time_ <= event.time;
+           ++interval) {
+        near_count += interval->event_count;
+      }
+      // A stray interval of a fault says little.
+      const auto usual_count = static_cast<double>(
+          std::ranges::max(hypothesis->intervals, {}, &Interval::event_count).event_count);
+      if ((hypothesis->population.sides & sides) != 0 && near_count != 0 &&
+          static_cast<double>(near_count) >= kMinEventShare * std::min(weight, usual_count)) {
+        survival = std::min(survival, survivals[event.signal]);
+      }
+    }
+  };
+  // ACKs return on any plane, so a fault in one plane makes a sender report losses in all of them.
+  const ComponentIndex& components = table_.get_components();
+  const bool is_any_plane =
+      event.signal == Signal::kReportedLost && components.spans_planes(component);
+  for (std::uint32_t plane = 0; plane < plane_count_; ++plane) {
+    if (is_any_plane || plane == event.plane) {
+      components.visit_components(event.route, plane, apply_influences);
+    }
+  }
   return survival;
 }
 

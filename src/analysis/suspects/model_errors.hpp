@@ -46,6 +46,7 @@ class ModelErrors {
   };
 
   const ObservationTable& table_;
+  std::uint32_t plane_count_;
   Picoseconds blur_time_;  // The most by which an event's time differs from that of its cause.
   std::map<ComponentId, Finding> findings_;
 };
