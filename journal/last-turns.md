@@ -28,7 +28,7 @@ The spines trim most of it, the senders fall back to single packets, and those w
 With trains, on 512 NICs, it takes the excess from 35, 32 and 33 to 29, 24 and 25, and the trims from 189,000 to 17,000. With typical hardware the trims fall from 200,000 to 71,000, but the excess stays at 50:
 in the run that I traced the ring ends last, with a further write behind it that the receiver cannot count. Of 160 random healthy jobs (`survey_traffic.py`, seeds from 7001), 10 changed with this and the [spine weights](slow-paths.md), by at most 0.7%.
 
-The main job itself with 512 hosts, seed 2, takes 6,315 us instead of 6,324, for an ideal 6,267, and trims 505,000 packets instead of 1,720,000. Its simulation took 145 s of CPU time instead of 151, in one run of each:
+Without trains, the main job with 512 hosts takes 6,322 us instead of 6,330. With them and seed 2, it takes 6,315 us instead of 6,324, for an ideal 6,267, and trims 505,000 packets instead of 1,720,000. Its simulation took 145 s of CPU time instead of 151, in one run of each:
 a receiver counts its connections about seven times in a step, and any other ACK costs one comparison.
 
 ## Wrong guesses
@@ -36,4 +36,6 @@ a receiver counts its connections about seven times in a step, and any other ACK
 - **Slots are exact.** A slot "behind all other senders" is right only while those are sending. When a slot covered 16 packets and a busy sender used 8, all waited for each other: 315 us instead of 22. The chosen rule never waits longer than the grant or the receiver's backlog.
 - **The same slots suit an incast.** Its senders send single packets, and the change of mode left a gap: 512 writes of 64 KiB took 396 to 474 us instead of 359. The second design did gain there (20 KiB: 126 to 122 us, 1 MiB: 5,496 to 5,493).
 - **Trims are harmless while the receiver is busy.** The burst fills every spine port of the leaf, and at full load those never drain. The second design's last packets were trimmed there.
+- **Any late receiver gains.** Beside a dead plane, one that was a little late fell to 76% of its pace for 20 us, against 91% without the schedule. Starting the turns a fifth earlier gave 82%, and leaving a lagging ring out of the estimate 78%.
+  The schedule now needs a receiver that is two loss deadlines late. That bound was chosen on this case; one deadline and a round trip left 78%. The figures above predate it.
 - **The 256-host job shows it.** That ends before its leaf fails.

@@ -74,10 +74,11 @@ TEST_F(RateGrantTest, LastTurnsOfSendersWithCreditFillTheReceiversRemainingTime)
   };
   EXPECT_LT(std::chrono::abs(schedule_turn(1ms, 249'600ns, 0) - 166'400ns), 1us);
   EXPECT_LT(std::chrono::abs(schedule_turn(1ms, 166'400ns, 0) - 124'800ns), 1us);
-  EXPECT_LT(std::chrono::abs(schedule_turn(1ms, 83'200ns, 0) - 83'200ns), 1us);
+  EXPECT_LT(std::chrono::abs(schedule_turn(1ms, 124'800ns, 0) - 104us), 1us);
   // No schedule: without credit, beside a longer write, and at a NIC that is busy until then.
   EXPECT_EQ(schedule_turn(0us, 166'400ns, 0), kNever);
   EXPECT_EQ(schedule_turn(1ms, 1ms, 0), kNever);
+  EXPECT_EQ(schedule_turn(1ms, 83'200ns, 0), kNever);  // The receiver is not late enough.
   EXPECT_EQ(schedule_turn(1ms, 166'400ns, 12e6F), kNever);
 }
 

@@ -174,8 +174,11 @@ void GrantPacer::schedule_turn(const Profile& profile, const Remainder& remainde
       std::min(delay, turn_time) -
       convert_to_float(remainder.min_rtt + std::min(profile.drain_time, profile.round_trip));
   // A receiver with more time left has longer writes too. A busy NIC keeps the order of its turns.
-  if (time_left < backlog_time + 2 * turn_time &&
-      wait * profile.byte_rate > remainder.other_backlog) {
+  // So does one that ends shortly before the receiver: the schedule's gaps would outweigh the
+  // burst.
+  const float busy_time = remainder.other_backlog / profile.byte_rate;
+  if (time_left < backlog_time + 2 * turn_time && wait > busy_time &&
+      time_left > busy_time + convert_to_float(2 * profile.loss_deadline)) {
     is_scheduled_ = 1;
     next_send_time_ = now + convert_to_wait(profile, wait);
   }
