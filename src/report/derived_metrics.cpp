@@ -63,6 +63,11 @@ Collective classify_block(const TrafficBlock& block) {
         return {"all_gather", peer_share};
       }
       break;
+    case TrafficPattern::kBroadcast:
+      return {"broadcast", 1.0};
+    case TrafficPattern::kReduce:
+      return {"reduce", 1.0};
+    case TrafficPattern::kGraph:
     case TrafficPattern::kList:
     case TrafficPattern::kPermutation:
       break;

@@ -36,5 +36,12 @@ inline constexpr std::size_t kMaxScenarioFileSize = std::size_t{64} << 20;
 inline constexpr std::size_t kMaxListFileSize = std::size_t{2} << 30;
 inline constexpr std::size_t kMaxListRowSize = std::size_t{256} << 10;
 inline constexpr std::size_t kMaxListRowCount = 50'000'000;
+inline constexpr std::uint32_t kMaxChannelCount = 64;
+inline constexpr double kMaxStragglerFactor = 1000.0;
+inline constexpr std::size_t kMaxGraphFileSize = std::size_t{4} << 30;
+// With every repetition counted: of one program, and of all distinct programs of a graph.
+inline constexpr std::uint32_t kMaxProgramNodeCount = 20'000'000;
+inline constexpr std::uint64_t kMaxGraphNodeCount = 200'000'000;
+inline constexpr std::uint64_t kMaxGraphEdgeCount = 1'000'000'000;
 
 }  // namespace spray

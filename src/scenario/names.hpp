@@ -33,7 +33,15 @@ inline constexpr auto kEnumNames<PayloadMode> = make_names("synthetic", "bytes")
 template <>
 inline constexpr auto kEnumNames<TrafficPattern> = make_names("all-to-all", "ring", "permutation",
                                                               "incast", "list", "all-reduce",
-                                                              "all-gather", "reduce-scatter");
+                                                              "all-gather", "reduce-scatter",
+                                                              "broadcast", "reduce", "graph");
+template <>
+inline constexpr auto kEnumNames<CollectiveKind> = make_names("all-reduce", "all-gather",
+                                                              "reduce-scatter", "all-to-all",
+                                                              "broadcast", "reduce", "gather",
+                                                              "scatter", "message");
+template <>
+inline constexpr auto kEnumNames<CollectiveAlgorithm> = make_names("ring", "tree");
 template <>
 inline constexpr auto kEnumNames<HostPlacement> = make_names("contiguous", "strided", "random");
 template <>

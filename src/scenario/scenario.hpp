@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/fabric_config.hpp"
+#include "scenario/graph/collective.hpp"
+#include "scenario/graph/shared_graph.hpp"
 #include "scenario/hardware_config.hpp"
 #include "scenario/host_set.hpp"
 #include "transport/config.hpp"
@@ -51,7 +53,10 @@ enum class TrafficPattern : std::uint8_t {
   kList,
   kAllReduce,
   kAllGather,
-  kReduceScatter
+  kReduceScatter,
+  kBroadcast,
+  kReduce,
+  kGraph
 };
 enum class TrafficScope : std::uint8_t { kFabric, kPod };
 enum class HostPlacement : std::uint8_t { kContiguous, kStrided, kRandom };
@@ -84,6 +89,16 @@ struct ListPreview {
   bool operator==(const ListPreview& /*other*/) const { return true; }
 };
 
+// A host whose compute nodes take `factor` times as long.
+struct Straggler {
+  std::uint32_t host = 0;
+  double factor = 1.0;
+
+  bool operator==(const Straggler&) const = default;
+};
+
+inline constexpr std::uint32_t kNoBlock = UINT32_MAX;
+
 struct TrafficBlock {
   std::string name;  // Can be empty.
   TrafficPattern pattern = TrafficPattern::kAllToAll;
@@ -112,8 +127,22 @@ struct TrafficBlock {
   std::uint32_t trigger_count = 0;         // Trigger indices in listed_writes are below this.
   std::vector<ListedWrite> listed_writes;  // Sorted, so the file's row order has no effect.
   ListPreview list_preview;
+  // An all-to-all with the groups and sizes of that block, with source and destination exchanged.
+  std::uint32_t transposed_block = kNoBlock;
+  // Of a collective, and of the collectives of a graph.
+  CollectiveAlgorithm algorithm = CollectiveAlgorithm::kRing;
+  std::uint32_t channel_count = 1;
+  std::uint32_t root = 0;  // Of a broadcast or a reduce: the index in each group.
+  // Rank r has NIC r % `ranks_per_host` of the block's host r / `ranks_per_host`.
+  graph::SharedGraph graph;
+  std::uint32_t ranks_per_host = 0;
+  std::uint32_t iteration_count = 1;
+  std::uint64_t intra_host_rate = 0;  // Of each rank, in bits per second; 0: no limit.
+  std::vector<Straggler> stragglers;  // By ascending host.
 
-  [[nodiscard]] bool is_collective() const { return pattern >= TrafficPattern::kAllReduce; }
+  [[nodiscard]] bool is_collective() const {
+    return pattern >= TrafficPattern::kAllReduce && pattern <= TrafficPattern::kReduce;
+  }
   [[nodiscard]] bool is_ring() const { return pattern == TrafficPattern::kRing || is_collective(); }
   [[nodiscard]] bool has_groups() const {
     return pattern == TrafficPattern::kAllToAll || is_ring();
@@ -128,7 +157,7 @@ struct TrafficBlock {
   }
   // Whether writes of the block wait for other writes of it.
   [[nodiscard]] bool has_internal_dependencies() const {
-    return round_count > 1 || window != 0 || trigger_count != 0;
+    return round_count > 1 || window != 0 || trigger_count != 0 || graph;
   }
 
   bool operator==(const TrafficBlock&) const = default;
@@ -138,7 +167,8 @@ struct TrafficBlock {
     archive(name, pattern, min_size, max_size, hosts, group_size, placement, scope, stride,
             is_reversed, wraps, skew, write_count, overlaps, round_count, start, jitter,
             predecessors, compute, window, priority, step_interval, sender_count, receiver,
-            trigger_count, listed_writes);
+            trigger_count, listed_writes, transposed_block, algorithm, channel_count, root, graph,
+            ranks_per_host, iteration_count, intra_host_rate, stragglers);
   }
 };
 

@@ -149,6 +149,10 @@ PeerLayout::PeerLayout(const TrafficBlock& block, const Topology& topology, std:
         }
       }
       return;
+    case TrafficPattern::kBroadcast:
+    case TrafficPattern::kReduce:
+    case TrafficPattern::kGraph:
+      throw InputError("this build cannot run graphs");
     case TrafficPattern::kPermutation:
       edges = draw_permutation(block, topology, seed);
       break;

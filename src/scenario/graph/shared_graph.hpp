@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+namespace spray {
+
+class ArchiveReader;
+class ArchiveWriter;
+
+namespace graph {
+
+class Graph;
+
+// An immutable graph, or none, that the copies of a scenario share. It compares by value.
+class SharedGraph {
+ public:
+  SharedGraph() = default;
+  explicit SharedGraph(Graph graph);
+
+  explicit operator bool() const { return graph_ != nullptr; }
+  const Graph& operator*() const { return *graph_; }
+  const Graph* operator->() const { return graph_.get(); }
+  bool operator==(const SharedGraph& other) const;
+
+  void visit_state(ArchiveReader& archive);
+  void visit_state(ArchiveWriter& archive);
+
+ private:
+  std::shared_ptr<Graph> graph_;
+};
+
+}  // namespace graph
+}  // namespace spray
