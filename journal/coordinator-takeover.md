@@ -24,7 +24,7 @@ A union may also bring back a fault whose `spray inject` failed. That command's 
 A write goes to all workers and needs half; a read needs a majority. Three choices were not obvious.
 
 **Who gets the tie.** If the reader took it, a run of two workers could take no fault after losing one. If the writer takes it, the loss of a zone that also holds the
-coordinator leaves the successor with exactly half. The writer has it, and the reader proceeds with half after `--join-timeout`, when the other half has given up too.
+coordinator leaves the successor with exactly half. The writer has it. The reader at first proceeded with half after `--join-timeout`, on the wrong guess that the other half had given up by then; see [Two finishers](#two-finishers).
 Shrinking the voter count after each loss (dynamic voting) was rejected: a coordinator that wakes from a pause sees the closed connections of workers that moved to its
 successor, and cannot tell them from dead ones.
 
@@ -37,6 +37,22 @@ a record with an unknown fault restarts the run from time 0 whenever it arrives.
 
 **Finishing.** At first only injections needed a quorum, so in a lasting partition the old coordinator finished on its one worker of three, without the successor's fault. It now needs answers to a fresh revision from half.
 Requiring that of every run would stop one that has merely lost most of its machines, so it applies only if a worker lists a second address.
+
+## Two finishers
+
+Two coordinators could still finish, each with its own confirmed faults: on two exact halves, and behind one name that had moved, where finishing needed no quorum.
+
+| Option | Verdict |
+| --- | --- |
+| One worker breaks ties | Rejected: a run of two workers would not survive the loss of that one |
+| The incumbent coordinator breaks ties | Chosen. A successor needs a strict majority once, and is the incumbent from then on. Losing the coordinator with exactly half of the workers needs a person; no rule can tell that from a partition |
+| Every run needs half of the workers to finish, or every run whose address is a name | Rejected: a floating IP address moves too, and an ordinary run that loses most of its machines would need a person |
+| With one address, the successor confirms faults only after all N workers have held its epoch | Chosen. The predecessor may finish on one worker, but then with the same confirmed faults. The cost falls on `spray inject`, where a person is present anyway |
+
+Both are one rule: if finishing takes F answers, a successor fences N - F + 1 workers before it confirms a fault. A restart must not count as a successor, or a run that had lost a worker would refuse faults after it.
+The record therefore names its lineage by the first epoch in that directory and the machine's id, never by an address. Keeping the epoch across restarts would be simpler, but two copies of a directory would then never fence each other.
+
+The quorums count workers and do not name them, so that replacements work without a reconfiguration. They fail if more than `--expect-workers` run at once, and a partition gives each side enough.
 
 ## Which run an empty directory continues
 

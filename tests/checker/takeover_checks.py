@@ -68,7 +68,6 @@ class TakeoverCluster:
         # A forecast's runs are too short for a checkpoint.
         self._progress_pattern = EPOCH_PATTERN if arguments[0] == "forecast" else CHECKPOINT_PATTERN
         self.counts: Counter[str] = Counter()
-        self.fencing_deadline = 0.0  # Unix time until which two equal sides may both have a quorum.
         self.start_coordinator(0)
 
     def start_worker(self, machine: Machine) -> subprocess.Popen[bytes]:
@@ -245,8 +244,6 @@ class TakeoverFaults:
         self._cluster.run_load(12)
         for machine in machines:
             machine.drop_packets_from([])
-        if 2 * len(set(side) & set(self._cluster.workers)) == self._cluster.worker_count:
-            self._cluster.fencing_deadline = time.time() + 6 * WORKER_TIMEOUT_SECONDS
 
 
 def run_faults(cluster: TakeoverCluster) -> None:
@@ -273,7 +270,7 @@ def check_injections(cluster: TakeoverCluster, index: int, results: Path) -> Non
         count = fault_counts[injection.probability]
         is_confirmed = injection.process.poll() == 0
         is_refused = REFUSAL_TEXT in injection.log_path.read_text()
-        is_hidden = finish_time < max(cluster.fencing_deadline, injection.log_path.stat().st_mtime)
+        is_hidden = finish_time < injection.log_path.stat().st_mtime
         if is_confirmed and count == 0 and is_hidden and injection.machine_index != index:
             cluster.counts["faults_of_other_side"] += 1
             continue

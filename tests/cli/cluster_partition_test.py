@@ -3,7 +3,7 @@
 import signal
 
 from cluster_takeover_test import CHECKPOINT, SHORT_TIMEOUT, TakeoverTestCase
-from cluster_testing import TcpProxy
+from cluster_testing import ENDLESS_OPTIONS, TcpProxy
 
 
 class PartitionSlowTest(TakeoverTestCase):
@@ -24,5 +24,41 @@ class PartitionSlowTest(TakeoverTestCase):
         old.send_signal(signal.SIGCONT)
 
         self.assertEqual(old.wait_for_exit(), 3)
-        self.assertIn("fewer than half of the workers answer", old.log)
+        self.assertIn("too few workers answer", old.log)
         self.assertNotEqual(self.read_summary("machine0/out")["status"], "finished")
+
+    def test_only_one_of_two_equal_sides_finishes(self) -> None:
+        proxy = self.start_proxy(("127.0.0.1", 0), self.port)
+        self.start_worker(0, join=self.addresses[0])
+        self.start_worker(1, join=f"127.0.0.1:{proxy.port},{self.addresses[1]}")
+        old = self.start_machine(0, 2, SHORT_TIMEOUT)
+        old.wait_for_log(CHECKPOINT)
+        old.send_signal(signal.SIGSTOP)
+        proxy.drops_requests = proxy.drops_replies = True
+
+        new = self.start_machine(1, 2, SHORT_TIMEOUT, "--join-timeout=5s")
+
+        self.assertEqual(new.wait_for_exit(), 3)
+        self.assertIn("only 1 of 2 workers are connected", new.log)
+        old.send_signal(signal.SIGCONT)
+        self.inject_fault(0)
+        self.assert_finished_run(0, old)
+
+    def test_a_successor_at_a_moved_address_confirms_no_fault_while_a_worker_is_missing(self) -> None:
+        proxy = self.start_proxy(("127.0.0.1", 0), self.port)
+        last_worker = self.start_worker(0, join=self.addresses[0])
+        for index in 1, 2:
+            self.start_worker(index, join=f"127.0.0.1:{proxy.port}")
+        old = self.start_machine(0, 3, SHORT_TIMEOUT, *ENDLESS_OPTIONS)
+        old.wait_for_log(CHECKPOINT)
+        old.send_signal(signal.SIGSTOP)
+        proxy.target = ("127.0.0.1", int(self.addresses[1].split(":")[1]))
+        new = self.start_machine(1, 3, SHORT_TIMEOUT, *ENDLESS_OPTIONS)
+        new.wait_for_log("epoch 1 starts")
+
+        self.assertIn("an earlier coordinator could finish without it", self.try_injection(1))
+
+        last_worker.kill_process()
+        self.start_worker(0, join=f"127.0.0.1:{proxy.port}")
+        new.wait_for_log("has joined")
+        self.inject_fault(1)

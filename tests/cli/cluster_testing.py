@@ -103,7 +103,7 @@ class TcpProxy:
         self.request_truncated = threading.Event()
         self.forwarded_bytes = bytearray()
         self._request_sizes: Counter[socket.socket] = Counter()
-        self._target = target
+        self.target = target  # Of later connections.
         self._listener = socket.create_server(address)
         self._is_closed = False
         self.port: int = self._listener.getsockname()[1]
@@ -127,7 +127,7 @@ class TcpProxy:
     ) -> None:
         client = self._listener.accept()[0]
         try:
-            server = socket.create_connection(self._target, WAIT_TIMEOUT_SECONDS)
+            server = socket.create_connection(self.target, WAIT_TIMEOUT_SECONDS)
         except OSError:
             client.close()
             return

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/files.hpp"
 #include "cluster/coordinator/record_publisher.hpp"
 #include "cluster/coordinator/record_survey.hpp"
 #include "cluster/null_channel.hpp"
@@ -12,6 +13,7 @@ namespace spray::cluster {
 namespace {
 
 constexpr std::uint64_t kDirectoryId = 5;
+constexpr std::uint64_t kMachineId = 7;
 constexpr std::uint64_t kScenarioChecksum = 6;
 
 ReplicatedRecord make_record(std::uint64_t run_id, std::uint64_t fencing_epoch,
@@ -37,22 +39,40 @@ TEST_F(RecordSurveyTest, ARestartedOrEmptyWorkerDoesNotCompleteAMajority) {
   add_worker({{make_record(1, 10), /*is_from_memory=*/1}});
   add_worker({{make_record(1, 10), /*is_from_memory=*/0}});
   add_worker({});
-  EXPECT_EQ(survey.count_votes(3), Quorum::kMinority);
-  EXPECT_EQ(survey.count_votes(2), Quorum::kHalf);
+  EXPECT_FALSE(survey.has_majority(3));
+  EXPECT_FALSE(survey.has_majority(2));
+  EXPECT_TRUE(survey.has_majority(1));
   add_worker({{make_record(1, 10), /*is_from_memory=*/1}});
-  EXPECT_EQ(survey.count_votes(3), Quorum::kMajority);
+  EXPECT_TRUE(survey.has_majority(3));
   survey.remove_worker(1);
-  EXPECT_EQ(survey.count_votes(3), Quorum::kMinority);
+  EXPECT_FALSE(survey.has_majority(3));
 }
 
 TEST_F(RecordSurveyTest, TheSuccessorsEpochExceedsOneFromAFasterClock) {
   constexpr std::uint64_t kFutureEpoch = std::uint64_t{1} << 62;
   add_worker({{make_record(1, kFutureEpoch), 0}});
-  const ReplicatedRecord successor = survey.make_successor_record(0);
+  const ReplicatedRecord successor = survey.make_successor_record(0, kMachineId);
   EXPECT_EQ(successor.key.run_id, 1);
   EXPECT_THROW(require_latest_epoch(make_record(1, kFutureEpoch), successor.key,
                                     successor.version.fencing_epoch),
                FencedError);
+}
+
+TEST_F(RecordSurveyTest, OnlyARestartInTheSameDirectoryWithoutARivalContinuesTheLineage) {
+  const auto get_fenced_count = [&](std::uint64_t stored_epoch, std::uint64_t machine_id) {
+    return survey.make_successor_record(stored_epoch, machine_id).lineage.fenced_worker_count;
+  };
+  EXPECT_EQ(get_fenced_count(0, kMachineId), CoordinatorLineage::kNoPredecessor);
+  ReplicatedRecord own_record = make_record(1, 30);
+  own_record.lineage = {10, kMachineId, 3};
+  add_worker({{own_record, 1}, {make_record(1, 5), 0}});
+  EXPECT_EQ(get_fenced_count(30, kMachineId), 3);
+  EXPECT_EQ(get_fenced_count(10, kMachineId), 0);
+  EXPECT_EQ(get_fenced_count(30, kMachineId + 1), 0);
+  ReplicatedRecord rival_record = make_record(1, 20);
+  rival_record.lineage = {20, kMachineId + 1, 3};
+  add_worker({{rival_record, 1}});
+  EXPECT_EQ(get_fenced_count(30, kMachineId), 0);
 }
 
 TEST_F(RecordSurveyTest, ATombstoneOutdatesItsRunAndEarlierOnes) {
@@ -128,6 +148,18 @@ TEST_F(RecordHolderTest, ALaterEpochOnDiskRefusesTheRecordAndLearnsOfItsPredeces
   const RecordStored refusal = store_record(first, late_record);
   EXPECT_EQ(refusal.is_durable, 0);
   EXPECT_EQ(refusal.other_records.at(0).version.fencing_epoch, 20);
+}
+
+TEST(RecordStoreTest, ReadsFormatVersion1) {
+  const test::TemporaryDirectory directory;
+  const RecordStore records(directory.get_path());
+  ASSERT_TRUE(records.write_record(make_record(1, 10)));
+  Bytes body = serialize_values(make_record(1, 10));
+  body.resize(body.size() - sizeof(CoordinatorLineage));
+  replace_private_file(std::filesystem::directory_iterator(directory.get_path())->path(),
+                       serialize_values(std::uint32_t{1}, compute_checksum(body), body));
+
+  EXPECT_THAT(records.read_records().at(0).injected_faults, ::testing::ElementsAre("fault"));
 }
 
 TEST(RecordStoreTest, OnlyRecomputableFilesOfInactiveRunsExpire) {

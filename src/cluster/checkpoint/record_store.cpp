@@ -38,8 +38,11 @@ std::optional<ReplicatedRecord> read_record_file(const fs::path& path) {
     std::uint64_t checksum = 0;
     Bytes body;
     deserialize_values(read_file(path), format_version, checksum, body);
-    if (format_version != kRecordFormatVersion || checksum != compute_checksum(body)) {
+    if (format_version > kRecordFormatVersion || checksum != compute_checksum(body)) {
       throw RunError("it fails its checksum, or has a later format version");
+    }
+    if (format_version == 1) {
+      body.resize(body.size() + sizeof(CoordinatorLineage));
     }
     ReplicatedRecord record;
     deserialize_values(body, record);

@@ -29,6 +29,17 @@ struct RecordVersion {
   auto operator<=>(const RecordVersion&) const = default;
 };
 
+// The consecutive coordinators of one output directory on one machine. The directory's lock proves
+// that only the last one runs. Those of an earlier lineage may still run.
+struct CoordinatorLineage {
+  static constexpr std::uint64_t kNoPredecessor = UINT64_MAX;
+
+  std::uint64_t first_epoch = 0;
+  std::uint64_t machine_id = 0;
+  // The most workers that held its epoch at once, and so refuse every earlier lineage.
+  std::uint64_t fenced_worker_count = 0;
+};
+
 // What a coordinator stores on its workers, so that another one can take the run over. Later
 // releases read every member but `progress`; a change needs a new kRecordFormatVersion.
 struct ReplicatedRecord {
@@ -41,16 +52,17 @@ struct ReplicatedRecord {
   std::uint32_t is_finished = 0;  // 1: a tombstone, which outdates the records that remain.
   std::vector<std::string> injected_faults;  // See store::encode_fault.
   std::uint64_t build_id = 0;
-  Bytes progress;  // A ReplicatedProgress, for `build_id` only.
+  Bytes progress;              // A ReplicatedProgress, for `build_id` only.
+  CoordinatorLineage lineage;  // Since format version 2.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(key, version, scenario_checksum, role, directory_ids, voter_count, is_finished,
-            injected_faults, build_id, progress);
+            injected_faults, build_id, progress, lineage);
   }
 };
 
-inline constexpr std::uint32_t kRecordFormatVersion = 1;
+inline constexpr std::uint32_t kRecordFormatVersion = 2;
 
 // The records in a state directory, which workers and runs may share. Each version is a file of its
 // own, so a writer needs no lock and cannot overwrite a later version.

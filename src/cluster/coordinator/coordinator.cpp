@@ -168,7 +168,7 @@ class Coordinator {
       return directory_->is_finished() && !replication_->has_finishing_quorum();
     };
     const std::string problem =
-        "fewer than half of the workers answer, and the others may follow a coordinator that has "
+        "too few workers answer, and the others may follow a coordinator that has "
         "further injected faults";
     const Clock::time_point start_time = Clock::now();
     for (bool has_logged = false; is_waiting(); run_tasks_while(is_waiting, kTickInterval)) {
@@ -448,7 +448,7 @@ class Coordinator {
     if (membership_.get_connected_count() == 0) {
       return true;  // The attempt fails.
     }
-    if (is_complete || replication_->has_read_quorum(is_last_attempt)) {
+    if (is_complete || replication_->has_read_quorum()) {
       return replication_->take_over_run();
     }
     const std::string problem = fmt::format(

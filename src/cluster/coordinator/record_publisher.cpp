@@ -15,7 +15,7 @@ void RecordPublisher::add_voter(const WorkerDescription& description, ChannelPoi
   storage_ids_.insert(description.storage_id);
   voter_count_ = std::max(voter_count_, static_cast<std::uint32_t>(voters_.size()));
   has_seen_other_machine_ |= is_on_other_machine;
-  may_have_successor_ |= description.coordinator_address_count > 1;
+  has_seen_several_addresses_ |= description.coordinator_address_count > 1;
 }
 
 void RecordPublisher::publish_record(ReplicatedRecord& record) {
@@ -49,10 +49,24 @@ bool RecordPublisher::has_quorum(std::uint64_t revision) const {
          (!has_seen_other_machine_ || std::ranges::any_of(voters_, is_remote_copy));
 }
 
-bool RecordPublisher::has_half_of_replies(std::uint64_t revision) const {
-  const auto reply_count = std::ranges::count_if(
-      voters_, [=](const auto& entry) { return entry.second.answered_revision >= revision; });
-  return 2 * reply_count >= voter_count_;
+std::uint32_t RecordPublisher::count_replies(std::uint64_t revision) const {
+  return static_cast<std::uint32_t>(std::ranges::count_if(
+      voters_, [=](const auto& entry) { return entry.second.answered_revision >= revision; }));
+}
+
+std::uint32_t RecordPublisher::get_finishing_reply_count() const {
+  if (has_seen_several_addresses_) {
+    return (voter_count_ + 1) / 2;
+  }
+  return has_seen_other_machine_ ? 1 : 0;
+}
+
+std::uint32_t RecordPublisher::get_majority_count() const {
+  return std::min(voter_count_ / 2 + 1, voter_count_);
+}
+
+std::uint32_t RecordPublisher::get_injection_fence_count() const {
+  return has_seen_several_addresses_ ? get_majority_count() : voter_count_;
 }
 
 std::string RecordPublisher::describe_copies(std::uint64_t revision) const {
@@ -60,8 +74,7 @@ std::string RecordPublisher::describe_copies(std::uint64_t revision) const {
 }
 
 bool RecordPublisher::has_all_replies(std::uint64_t revision) const {
-  return std::ranges::all_of(
-      voters_, [=](const auto& entry) { return entry.second.answered_revision >= revision; });
+  return count_replies(revision) == voters_.size();
 }
 
 bool RecordPublisher::has_absent_voter() const {

@@ -37,10 +37,17 @@ class RecordPublisher {
   // Whether `revision` is on the disks of at least half of the voters, and of another machine if a
   // voter has run on one. Revision 0 asks whether the connected voters could achieve that.
   [[nodiscard]] bool has_quorum(std::uint64_t revision) const;
-  // Whether a voter can reach a coordinator at another address, even while this one runs.
-  [[nodiscard]] bool may_have_successor() const { return may_have_successor_; }
-  // Whether at least half of the voters have answered `revision`, and so followed no successor.
-  [[nodiscard]] bool has_half_of_replies(std::uint64_t revision) const;
+  // The connected voters that have answered `revision`, and so followed no successor.
+  [[nodiscard]] std::uint32_t count_replies(std::uint64_t revision) const;
+  // The answers to a fresh revision without which the run must not finish. A voter with several
+  // addresses can follow a successor at any time. One with a single address can only if that
+  // address moves, so such a run may finish after it has lost most of its machines.
+  [[nodiscard]] std::uint32_t get_finishing_reply_count() const;
+  // The voters that a successor must have fenced before it finishes: its predecessor then lacks
+  // the half that confirms a fault.
+  [[nodiscard]] std::uint32_t get_majority_count() const;
+  // The same before it confirms a fault: its predecessor then lacks the answers to finish, too.
+  [[nodiscard]] std::uint32_t get_injection_fence_count() const;
   // Such as "1 of 3 workers".
   [[nodiscard]] std::string describe_copies(std::uint64_t revision) const;
   [[nodiscard]] bool has_all_replies(std::uint64_t revision) const;
@@ -55,7 +62,7 @@ class RecordPublisher {
   std::set<std::uint64_t> storage_ids_;          // Of every voter so far.
   std::uint32_t voter_count_ = 0;
   bool has_seen_other_machine_ = false;
-  bool may_have_successor_ = false;
+  bool has_seen_several_addresses_ = false;
   std::shared_ptr<const Bytes> message_;  // The last StoreRecord.
 };
 

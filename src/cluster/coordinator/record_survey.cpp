@@ -1,6 +1,7 @@
 #include "cluster/coordinator/record_survey.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <tuple>
 
@@ -93,7 +94,7 @@ std::vector<ReplicatedRecord> RecordSurvey::select_records() const {
   return records;
 }
 
-Quorum RecordSurvey::count_votes(std::uint32_t expected_worker_count) const {
+bool RecordSurvey::has_majority(std::uint32_t expected_worker_count) const {
   const std::vector<ReplicatedRecord> records = select_records();
   std::size_t vote_count = 2 * voters_.size() / 3;
   std::uint32_t voter_count = expected_worker_count;
@@ -102,10 +103,7 @@ Quorum RecordSurvey::count_votes(std::uint32_t expected_worker_count) const {
     vote_count = count_holders(key, true) + 2 * count_holders(key, false) / 3;
     voter_count = std::max(voter_count, records.front().voter_count);
   }
-  if (2 * vote_count == voter_count) {
-    return Quorum::kHalf;
-  }
-  return 2 * vote_count > voter_count ? Quorum::kMajority : Quorum::kMinority;
+  return 2 * vote_count > voter_count;
 }
 
 bool RecordSurvey::has_abandoned_faults(const RecordKey& own_key) const {
@@ -126,7 +124,8 @@ bool RecordSurvey::has_abandoned_faults(const RecordKey& own_key) const {
   return abandoned_version > finished_version;
 }
 
-ReplicatedRecord RecordSurvey::make_successor_record(std::uint64_t stored_epoch) const {
+ReplicatedRecord RecordSurvey::make_successor_record(std::uint64_t stored_epoch,
+                                                     std::uint64_t machine_id) const {
   const std::vector<ReplicatedRecord> records = select_records();
   ReplicatedRecord record;
   record.key = {query_.run_id, query_.directory_id};
@@ -137,13 +136,26 @@ ReplicatedRecord RecordSurvey::make_successor_record(std::uint64_t stored_epoch)
     record.key = records.front().key;
     record.directory_ids = records.front().directory_ids;
     record.voter_count = records.front().voter_count;
-    stored_epoch = std::max(stored_epoch, records.front().version.fencing_epoch);
   }
   if (std::ranges::count(record.directory_ids, query_.directory_id) == 0) {
     record.directory_ids.push_back(query_.directory_id);
   }
-  record.version.fencing_epoch = draw_fencing_epoch(stored_epoch);
+  const std::uint64_t newest_epoch = records.empty() ? 0 : records.front().version.fencing_epoch;
+  record.version.fencing_epoch = draw_fencing_epoch(std::max(stored_epoch, newest_epoch));
+  record.lineage = {record.version.fencing_epoch, machine_id, 0};
+  if (records.empty()) {
+    record.lineage.fenced_worker_count = CoordinatorLineage::kNoPredecessor;
+  } else if (newest_epoch == stored_epoch && records.front().lineage.machine_id == machine_id &&
+             std::ranges::none_of(records, std::bind_front(is_rival_record, records.front()))) {
+    record.lineage = records.front().lineage;
+  }
   return record;
+}
+
+bool is_rival_record(const ReplicatedRecord& own_record, const ReplicatedRecord& record) {
+  return record.key == own_record.key &&
+         record.lineage.first_epoch != own_record.lineage.first_epoch &&
+         record.version.fencing_epoch > own_record.lineage.first_epoch;
 }
 
 void require_latest_epoch(const ReplicatedRecord& own_record, const RecordKey& key,

@@ -33,8 +33,6 @@ struct RecordQuery {
   [[nodiscard]] bool matches_copy(const RecordCopy& copy) const;
 };
 
-enum class Quorum : std::uint8_t { kMinority, kHalf, kMajority };
-
 // The records that the workers of a starting coordinator hold for its run. It does no I/O.
 class RecordSurvey {
  public:
@@ -52,15 +50,17 @@ class RecordSurvey {
 
   // A confirmed fault is on at least half of the workers, so a majority has it. A restarted worker
   // may have an old or empty disk, so three of those count as two votes.
-  [[nodiscard]] Quorum count_votes(std::uint32_t expected_worker_count) const;
+  [[nodiscard]] bool has_majority(std::uint32_t expected_worker_count) const;
 
   // Whether an unfinished run other than `own_key`, with this scenario and directory name, has left
   // injected faults on a worker, and no tombstone outdates it.
   [[nodiscard]] bool has_abandoned_faults(const RecordKey& own_key) const;
 
   // The first record of this coordinator: that of the run with a higher fencing epoch than
-  // `stored_epoch` and every record's, and without faults and progress.
-  [[nodiscard]] ReplicatedRecord make_successor_record(std::uint64_t stored_epoch) const;
+  // `stored_epoch` and every record's, and without faults and progress. It continues the lineage if
+  // the newest record has `stored_epoch`, and is from the machine with `machine_id`.
+  [[nodiscard]] ReplicatedRecord make_successor_record(std::uint64_t stored_epoch,
+                                                       std::uint64_t machine_id) const;
 
  private:
   // The connected workers that hold a record with `key`, either from memory or not.
@@ -72,6 +72,9 @@ class RecordSurvey {
   // By worker id and key: whether the worker has the record in memory.
   std::map<std::uint64_t, std::map<RecordKey, bool>> voters_;
 };
+
+// Whether the writer of `record` has taken workers from the lineage of `own_record`.
+bool is_rival_record(const ReplicatedRecord& own_record, const ReplicatedRecord& record);
 
 // Throws FencedError if `fencing_epoch` is that of a successor of the writer of `own_record`.
 void require_latest_epoch(const ReplicatedRecord& own_record, const RecordKey& key,

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/coordinator/injection_queue.hpp"
+#include "cluster/system/machine.hpp"
 #include "net/channel/authentication.hpp"
 #include "net/channel/log.hpp"
 #include "store/record.hpp"
@@ -83,6 +84,10 @@ void RunReplication::handle_late_record(const ReplicatedRecord& record) {
     return;
   }
   require_latest_epoch(*record_, record.key, record.version.fencing_epoch);
+  if (is_rival_record(*record_, record)) {
+    record_->lineage = {record_->version.fencing_epoch, get_machine_id(),
+                        publisher_.count_replies(1)};
+  }
   if (record.key.run_id != record_->key.run_id) {
     merged_run_ids_.insert(record.key.run_id);
   }
@@ -118,6 +123,9 @@ bool RunReplication::handle_report(std::uint64_t worker_id, ReportBody& body) {
     handle_late_record(record);
   }
   publisher_.handle_reply(worker_id, *reply);
+  if (std::uint64_t& count = record_->lineage.fenced_worker_count; count < record_->voter_count) {
+    count = std::max<std::uint64_t>(count, publisher_.count_replies(1));
+  }
   return true;
 }
 
@@ -149,7 +157,7 @@ void RunReplication::handle_tick(Clock::time_point now) {
   send_due_confirmations(now);
 }
 
-bool RunReplication::has_read_quorum(bool has_timed_out) const {
+bool RunReplication::has_read_quorum() const {
   if (record_ || !takes_faults()) {
     return true;
   }
@@ -157,17 +165,20 @@ bool RunReplication::has_read_quorum(bool has_timed_out) const {
   const bool has_successor = !records.empty() && records.front().version.fencing_epoch >
                                                      directory_.get_record().fencing_epoch;
   return (!survey_.get_query().is_directory_lost && !has_successor) ||
-         survey_.count_votes(options_.expected_voter_count) >=
-             (has_timed_out ? Quorum::kHalf : Quorum::kMajority);
+         survey_.has_majority(options_.expected_voter_count);
 }
 
 bool RunReplication::take_over_run() {
   if (!record_) {
-    record_ = survey_.make_successor_record(directory_.get_record().fencing_epoch);
+    record_ =
+        survey_.make_successor_record(directory_.get_record().fencing_epoch, get_machine_id());
     // A resume may choose fewer workers.
     record_->voter_count = std::min(record_->voter_count, options_.expected_voter_count);
     const std::vector<ReplicatedRecord> records = survey_.select_records();
     has_found_records_ = !records.empty();
+    if (!has_found_records_ && directory_.get_record().fencing_epoch != 0) {
+      record_->voter_count = options_.expected_voter_count;  // Only absent workers know the count.
+    }
     adopt_records(records);
     backup_.start_restore(restored_progress_->segments);
     directory_.set_fencing_epoch(record_->version.fencing_epoch);
@@ -254,9 +265,22 @@ void RunReplication::publish_record() {
   publisher_.publish_record(*record_);
 }
 
+bool RunReplication::can_confirm(std::uint64_t revision) const {
+  return publisher_.has_quorum(revision) &&
+         record_->lineage.fenced_worker_count >= publisher_.get_injection_fence_count();
+}
+
 std::string RunReplication::check_injection() const {
   if (publisher_.has_quorum(0)) {
-    return "";
+    const std::uint32_t fence_count = publisher_.get_injection_fence_count();
+    if (!record_ || std::max<std::uint64_t>(record_->lineage.fenced_worker_count,
+                                            publisher_.count_replies(0)) >= fence_count) {
+      return "";
+    }
+    return fmt::format(
+        "the fault was not injected: {} are connected, and until {} are, an earlier coordinator "
+        "could finish without it; add workers, or pass --resume with a lower --expect-workers",
+        publisher_.describe_copies(0), fence_count);
   }
   return fmt::format(
       "the fault was not injected: {} are connected, and it must be stored on half of them, one on "
@@ -273,7 +297,7 @@ void RunReplication::confirm_faults(ChannelPointer client, std::string text) {
 void RunReplication::send_due_confirmations(Clock::time_point now) {
   for (; !confirmations_.empty(); confirmations_.pop_front()) {
     const auto& [client, text, revision, start_time] = confirmations_.front();
-    if (publisher_.has_quorum(revision) &&
+    if (can_confirm(revision) &&
         (publisher_.has_all_replies(revision) || now >= start_time + options_.worker_timeout)) {
       send_client_reply(client, ReplyKind::kSuccess, text);
     } else if (now >= start_time + kConfirmationLimitInTimeouts * options_.worker_timeout) {
@@ -289,21 +313,25 @@ void RunReplication::send_due_confirmations(Clock::time_point now) {
 }
 
 void RunReplication::request_finishing_quorum() {
-  if (record_ && takes_faults() && publisher_.may_have_successor()) {
+  if (record_ && takes_faults()) {
     publish_record();
     finishing_revision_ = record_->version.revision;
   }
 }
 
 bool RunReplication::has_finishing_quorum() const {
-  return !finishing_revision_ || publisher_.has_half_of_replies(*finishing_revision_);
+  return !finishing_revision_ ||
+         (publisher_.count_replies(*finishing_revision_) >=
+              publisher_.get_finishing_reply_count() &&
+          record_->lineage.fenced_worker_count >= publisher_.get_majority_count() &&
+          confirmations_.empty());
 }
 
 void RunReplication::end_run(RunEnd end) {
   has_ended_ = true;
   backup_.get_relay().drop_requests();
   for (const Confirmation& confirmation : std::exchange(confirmations_, {})) {
-    if (end == RunEnd::kFinished || publisher_.has_quorum(confirmation.revision)) {
+    if (can_confirm(confirmation.revision)) {
       send_client_reply(confirmation.client, ReplyKind::kSuccess, confirmation.text);
     } else {
       send_client_reply(confirmation.client, ReplyKind::kRunError,

@@ -62,14 +62,14 @@ class RunReplication final : public RecordListener {
   void handle_tick(Clock::time_point now);
 
   // Whether the connected workers are enough to show every confirmed fault that the directory may
-  // lack. `has_timed_out`: the others count as lost for good.
-  [[nodiscard]] bool has_read_quorum(bool has_timed_out) const;
+  // lack.
+  [[nodiscard]] bool has_read_quorum() const;
 
   // Chooses the fencing epoch at the first call, and brings the directory up to date. Returns
   // whether an epoch may start; false while rows are being restored.
   bool take_over_run();
 
-  // Asks the workers to confirm that no successor, which could have further faults, has a majority.
+  // Asks the workers to confirm that no other coordinator can have further faults.
   void request_finishing_quorum();
   [[nodiscard]] bool has_finishing_quorum() const;
 
@@ -97,6 +97,8 @@ class RunReplication final : public RecordListener {
   };
 
   [[nodiscard]] bool takes_faults() const { return options_.role.empty(); }
+  // Whether `revision` is durable, and no other coordinator can finish without its faults.
+  [[nodiscard]] bool can_confirm(std::uint64_t revision) const;
   void adopt_records(const std::vector<ReplicatedRecord>& records);
   // Returns whether the directory has changed.
   bool merge_faults(std::span<const ReplicatedRecord> records, std::uint64_t run_id);

@@ -45,7 +45,7 @@ bool SweepFence::choose_epoch() {
   if (record_) {
     return false;
   }
-  record_ = survey_.make_successor_record(/*stored_epoch=*/0);
+  record_ = survey_.make_successor_record(/*stored_epoch=*/0, /*machine_id=*/0);
   return true;
 }
 
