@@ -1,12 +1,12 @@
 // The limit on a peer's buffered messages, and its extension.
 
-#include "host/provider/buffer_window.hpp"
+#include "host/messaging/buffer_window.hpp"
 
 #include <gtest/gtest.h>
 
-#include "host/provider/stall_detector.hpp"
+#include "host/messaging/stall_detector.hpp"
 
-namespace spray::provider {
+namespace spray::messaging {
 namespace {
 
 using namespace std::chrono_literals;
@@ -102,4 +102,4 @@ TEST_F(ProviderStallDetectorTest, IgnoresReceiverThatComputesBetweenItsMessages)
 }
 
 }  // namespace
-}  // namespace spray::provider
+}  // namespace spray::messaging

@@ -1,9 +1,10 @@
 // SPRAY_ON_PEER_FAILURE, and the limit on buffered messages.
 
+#include "host/provider/failure_policy.hpp"
+
 #include <gtest/gtest.h>
 
-#include "host/provider/limits.hpp"
-#include "host/provider/settings.hpp"
+#include "host/messaging/limits.hpp"
 #include "provider/peer_process.hpp"
 
 namespace spray::test {
@@ -34,14 +35,14 @@ class ProviderFailurePolicyTest : public testing::Test {
 };
 
 TEST_F(ProviderFailurePolicyTest, DefaultTimeoutDependsOnThePolicy) {
-  using provider::EndpointSettings;
-  EXPECT_EQ(EndpointSettings::read_environment(nullptr).options.timeout_ms, 0);
+  using provider::read_endpoint_settings;
+  EXPECT_EQ(read_endpoint_settings(nullptr).options.timeout_ms, 0);
   unsetenv("SPRAY_TIMEOUT_MS");
-  EXPECT_EQ(EndpointSettings::read_environment(nullptr).options.timeout_ms, 900'000);
+  EXPECT_EQ(read_endpoint_settings(nullptr).options.timeout_ms, 900'000);
   setenv("SPRAY_ON_PEER_FAILURE", "report", 1);
-  EXPECT_EQ(EndpointSettings::read_environment(nullptr).options.timeout_ms, 0);
+  EXPECT_EQ(read_endpoint_settings(nullptr).options.timeout_ms, 0);
   setenv("SPRAY_ON_PEER_FAILURE", "ignore", 1);
-  EXPECT_THROW(EndpointSettings::read_environment(nullptr), InputError);
+  EXPECT_THROW(read_endpoint_settings(nullptr), InputError);
 }
 
 TEST_F(ProviderFailurePolicyTest, FailedSendEndsTheProcess) {
@@ -120,8 +121,8 @@ TEST_F(ProviderFailurePolicyTest, LostClusterEndsTheProcess) {
 
 class ProviderMemoryTest : public ProviderFailurePolicyTest {
  protected:
-  static constexpr std::size_t kSize = provider::kMaxInjectSize;
-  static constexpr std::size_t kLimit = provider::kMaxBufferedSize + (6 << 20);
+  static constexpr std::size_t kSize = messaging::kMaxInjectSize;
+  static constexpr std::size_t kLimit = messaging::kMaxBufferedSize + (6 << 20);
 
   // The receiver waits for another message. Returns how many of the injects it can still receive
   // once one has failed.
@@ -154,10 +155,11 @@ TEST_F(ProviderMemoryTest, BufferLimitEndsTheProcess) {
 
 TEST_F(ProviderMemoryTest, BuffersInjectedMessagesOnlyUpToTheLimit) {
   setenv("SPRAY_ON_PEER_FAILURE", "report", 1);
-  const std::size_t buffered_size = inject_until_failure() * provider::compute_buffered_size(kSize);
+  const std::size_t buffered_size =
+      inject_until_failure() * messaging::compute_buffered_size(kSize);
   EXPECT_GT(buffered_size, kLimit);
   // The messages in the ring are confirmed, so the receiver keeps them.
-  EXPECT_LE(buffered_size, kLimit + 2 * provider::kMaxRingSize);
+  EXPECT_LE(buffered_size, kLimit + 2 * messaging::kMaxRingSize);
 }
 
 }  // namespace

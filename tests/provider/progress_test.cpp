@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "host/provider/limits.hpp"
+#include "host/messaging/limits.hpp"
 #include "provider/fabric_node.hpp"
 #include "support/api_host.hpp"
 
@@ -103,8 +103,8 @@ TEST_F(ProviderProgressTest, SendBehindWriteSucceedsIfReceiverTakesItAndCloses) 
 
 // The messages need a ring, and then credit.
 TEST_F(ProviderProgressTest, PostedReceivesNeedNoLaterCall) {
-  constexpr std::size_t kSize = provider::kMaxInjectSize;
-  constexpr std::size_t kCount = 2 * provider::kMaxRingSize / kSize;
+  constexpr std::size_t kSize = messaging::kMaxInjectSize;
+  constexpr std::size_t kCount = 2 * messaging::kMaxRingSize / kSize;
   receiver_.is_polled = false;
   for (std::size_t index = 0; index < kCount; ++index) {
     post_receive();
@@ -128,8 +128,8 @@ TEST_F(ProviderProgressTest, ReceiveOfAnnouncedMessageNeedsNoLaterCall) {
 }
 
 TEST_F(ProviderProgressTest, InjectedMessagesBeyondTheBufferLimitOutliveTheirSender) {
-  constexpr std::size_t kSize = provider::kMaxInjectSize;
-  constexpr std::size_t kCount = provider::kMaxBufferedSize / kSize + 100;
+  constexpr std::size_t kSize = messaging::kMaxInjectSize;
+  constexpr std::size_t kCount = messaging::kMaxBufferedSize / kSize + 100;
   for (std::size_t index = 0; index < kCount; ++index) {
     ASSERT_EQ(FabricNode::retry_post(
                   [&] { return fi_inject(sender_.endpoint, source_.data(), kSize, address_); }),
@@ -143,8 +143,8 @@ TEST_F(ProviderProgressTest, InjectedMessagesBeyondTheBufferLimitOutliveTheirSen
 }
 
 TEST_F(ProviderProgressTest, InjectsWaitForReceiverAtTheBufferLimit) {
-  constexpr std::size_t kSize = provider::kMaxInjectSize;
-  constexpr std::size_t kCount = 2 * provider::kMaxBufferedSize / kSize;
+  constexpr std::size_t kSize = messaging::kMaxInjectSize;
+  constexpr std::size_t kCount = 2 * messaging::kMaxBufferedSize / kSize;
   const std::uint64_t key = receiver_.register_memory({}, FI_REMOTE_READ);
   const auto inject_message = [&] {
     return fi_inject(sender_.endpoint, source_.data(), kSize, address_);
@@ -160,13 +160,13 @@ TEST_F(ProviderProgressTest, InjectsWaitForReceiverAtTheBufferLimit) {
     }
     if (result == -FI_EAGAIN) {
       // The receiver may owe a credit of just below kBufferCreditThreshold.
-      ASSERT_GT((sent_count - received_count + 1) * provider::compute_buffered_size(kSize),
-                provider::kMaxBufferedSize - provider::kBufferCreditThreshold);
+      ASSERT_GT((sent_count - received_count + 1) * messaging::compute_buffered_size(kSize),
+                messaging::kMaxBufferedSize - messaging::kBufferCreditThreshold);
       ASSERT_NO_FATAL_FAILURE(expect_message(kSize));
       ++received_count;
     } else {
       ASSERT_EQ(result, 0);
-      ASSERT_LE((++sent_count - received_count) * kSize, provider::kMaxBufferedSize);
+      ASSERT_LE((++sent_count - received_count) * kSize, messaging::kMaxBufferedSize);
     }
   }
   sender_.close_endpoint();  // Its last inject is outstanding, and the receiver would close first.
@@ -174,8 +174,8 @@ TEST_F(ProviderProgressTest, InjectsWaitForReceiverAtTheBufferLimit) {
 
 // With only the extensions after kMaxInjectStall, this would exceed kTestTimeout.
 TEST_F(ProviderProgressTest, SlowWaitingReceiveGetsMessageBehindInjectsBeyondTheBufferLimit) {
-  constexpr std::size_t kSize = provider::kMaxInjectSize;
-  constexpr std::size_t kCount = 16 * provider::kMaxBufferedSize / kSize;
+  constexpr std::size_t kSize = messaging::kMaxInjectSize;
+  constexpr std::size_t kCount = 16 * messaging::kMaxBufferedSize / kSize;
   ASSERT_EQ(fi_trecv(receiver_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, 1, 0, nullptr), 0);
   std::size_t sent_count = 0;
   poll_until([&] {
@@ -232,7 +232,7 @@ TEST_F(ProviderProgressTest, ClosingEndpointConfirmsNoDelivery) {
 
 TEST_F(ProviderProgressTest, UnmatchedOperationsBeyondTheQueueSizeBlockNoOther) {
   complete_first_contact();
-  constexpr std::size_t kCount = provider::kQueueSize + 100;
+  constexpr std::size_t kCount = messaging::kQueueSize + 100;
   const fi_msg message{nullptr, nullptr, 0, address_, nullptr, 0};
   for (std::size_t index = 0; index < kCount; ++index) {
     ASSERT_EQ(fi_recv(sender_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
@@ -254,7 +254,7 @@ TEST_F(ProviderProgressTest, PeerThatFillsTheQueueBlocksNoOther) {
   FabricNode idle_peer;
   idle_peer.is_polled = false;  // It offers no ring, so the sends to it wait in the provider.
   const fi_msg message{nullptr, nullptr, 0, sender_.insert_peer(idle_peer), nullptr, 0};
-  for (std::size_t index = 0; index < provider::kQueueSize; ++index) {
+  for (std::size_t index = 0; index < messaging::kQueueSize; ++index) {
     ASSERT_EQ(fi_sendmsg(sender_.endpoint, &message, FI_MORE), 0);
   }
   EXPECT_EQ(fi_sendmsg(sender_.endpoint, &message, 0), -FI_EAGAIN);
@@ -266,16 +266,16 @@ TEST_F(ProviderProgressTest, PeerThatFillsTheQueueBlocksNoOther) {
 TEST_F(ProviderProgressTest, FullQueueAcceptsEmptySendWithoutCompletion) {
   FabricNode sender(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
   const fi_msg message{nullptr, nullptr, 0, sender.insert_peer(receiver_), nullptr, 0};
-  for (std::size_t index = 0; index < provider::kQueueSize; ++index) {
+  for (std::size_t index = 0; index < messaging::kQueueSize; ++index) {
     ASSERT_EQ(fi_sendmsg(sender.endpoint, &message, FI_COMPLETION | FI_MORE), 0);
   }
   ASSERT_EQ(fi_sendmsg(sender.endpoint, &message, FI_COMPLETION), -FI_EAGAIN);
   ASSERT_EQ(fi_sendmsg(sender.endpoint, &message, 0), 0);
 
-  for (std::size_t index = 0; index <= provider::kQueueSize; ++index) {
+  for (std::size_t index = 0; index <= messaging::kQueueSize; ++index) {
     ASSERT_EQ(fi_recv(receiver_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
   }
-  for (std::size_t index = 0; index <= provider::kQueueSize; ++index) {
+  for (std::size_t index = 0; index <= messaging::kQueueSize; ++index) {
     ASSERT_EQ(receiver_.wait_for_entry().err, 0);
   }
 }
@@ -283,21 +283,21 @@ TEST_F(ProviderProgressTest, FullQueueAcceptsEmptySendWithoutCompletion) {
 TEST_F(ProviderProgressTest, SlowEmptySendsWithoutCompletionHaveBackpressure) {
   FabricNode sender(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
   const fi_msg message{nullptr, nullptr, 0, sender.insert_peer(receiver_), nullptr, 0};
-  for (std::size_t index = 0; index < provider::kReservedEmptySendCount; ++index) {
+  for (std::size_t index = 0; index < messaging::kReservedEmptySendCount; ++index) {
     ASSERT_EQ(fi_sendmsg(sender.endpoint, &message, FI_MORE), 0);
   }
   ASSERT_EQ(fi_sendmsg(sender.endpoint, &message, 0), -FI_EAGAIN);
 
-  for (std::size_t index = 0; index < provider::kReservedEmptySendCount; ++index) {
+  for (std::size_t index = 0; index < messaging::kReservedEmptySendCount; ++index) {
     ASSERT_EQ(fi_recv(receiver_.endpoint, nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr), 0);
   }
-  for (std::size_t index = 0; index < provider::kReservedEmptySendCount; ++index) {
+  for (std::size_t index = 0; index < messaging::kReservedEmptySendCount; ++index) {
     ASSERT_EQ(receiver_.wait_for_entry().err, 0);
   }
 }
 
 TEST_F(ProviderProgressTest, SlowSmallMessagesCountWithTheirBookkeeping) {
-  constexpr std::size_t kCount = provider::kMaxBufferedSize / 200;
+  constexpr std::size_t kCount = messaging::kMaxBufferedSize / 200;
   for (std::size_t index = 0; index < kCount; ++index) {
     ASSERT_EQ(FabricNode::retry_post([&] {
                 return fi_send(sender_.endpoint, source_.data(), 1, nullptr, address_, nullptr);

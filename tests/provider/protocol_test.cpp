@@ -1,15 +1,16 @@
-// Parts of the provider, in orders of events that a network produces only by chance.
+// Parts of the messaging layer, in orders of events that a network produces only by chance.
 
 #include <gtest/gtest.h>
 
-#include "host/provider/message_receiver.hpp"
-#include "host/provider/message_sender.hpp"
-#include "host/provider/name.hpp"
-#include "host/provider/receive_ring.hpp"
+#include "base/error.hpp"
+#include "host/messaging/message_receiver.hpp"
+#include "host/messaging/message_sender.hpp"
+#include "host/messaging/name.hpp"
+#include "host/messaging/receive_ring.hpp"
 #include "provider/fabric_node.hpp"
 #include "support/api_host.hpp"
 
-namespace spray::provider {
+namespace spray::messaging {
 namespace {
 
 // An endpoint that writes into its own ring.
@@ -86,7 +87,7 @@ TEST_F(ProviderProtocolTest, FailsRendezvousWhosePlacedPayloadIsNeverReceived) {
 
   sender.fail_sends(SPRAY_WRITE_TIMEOUT);
   ASSERT_EQ(completions_.size(), 1);
-  EXPECT_EQ(completions_[0].err, FI_ETIMEDOUT);
+  EXPECT_EQ(completions_[0].status, SPRAY_WRITE_TIMEOUT);
 }
 
 TEST_F(ProviderProtocolTest, ConfirmsRendezvousOnlyAfterItsPayloadIsPolled) {
@@ -122,7 +123,7 @@ TEST_F(ProviderProtocolTest, LateReceiptOfFailedSendConfirmsNoOther) {
   sender.fail_sends(SPRAY_WRITE_TIMEOUT);
 
   ASSERT_EQ(completions_.size(), 2);
-  EXPECT_EQ(completions_[1].err, FI_ETIMEDOUT);
+  EXPECT_EQ(completions_[1].status, SPRAY_WRITE_TIMEOUT);
 }
 
 // A record behind it could otherwise succeed after the receiver's side has failed.
@@ -150,8 +151,8 @@ TEST_F(ProviderProtocolTest, SendBehindIrrevocableWriteNeedsProbeOrReceipt) {
   sender.fail_sends(writes_.get_failure());
 
   ASSERT_EQ(completions_.size(), 2);
-  EXPECT_EQ(completions_[0].err, 0);
-  EXPECT_EQ(completions_[1].err, FI_ETIMEDOUT);
+  EXPECT_EQ(completions_[0].error, CompletionError::kNone);
+  EXPECT_EQ(completions_[1].status, SPRAY_WRITE_TIMEOUT);
 }
 
 // The sender may have closed after its probe.
@@ -168,7 +169,7 @@ TEST_F(ProviderProtocolTest, CloseWaitsForReceiptOfProbedMessageOnlyUntilTheProb
 
 TEST_F(ProviderProtocolTest, PostsEachOfManyRejectedWritesOnlyAFewTimes) {
   constexpr std::size_t kCount = 200;
-  const Operation write{.buffer = {}, .completion_flags = FI_RMA | FI_WRITE};
+  const Operation write{.buffer = {}, .kind = OperationKind::kWrite};
   for (std::size_t index = 0; index < kCount; ++index) {
     ASSERT_TRUE(writes_.post_rma_write(write, {contact_region_.get_key() + 1}));
     writes_.begin_transmit(write);
@@ -179,7 +180,7 @@ TEST_F(ProviderProtocolTest, PostsEachOfManyRejectedWritesOnlyAFewTimes) {
     writes_.flush_entries();
   }
 
-  EXPECT_EQ(std::ranges::count(completions_, FI_EACCES, &fi_cq_err_entry::err), kCount);
+  EXPECT_EQ(std::ranges::count(completions_, SPRAY_WRITE_INVALID_KEY, &Completion::status), kCount);
   EXPECT_LE(posted_count, 6 * kCount);
 }
 
@@ -260,8 +261,8 @@ TEST_F(ProviderReceiptTest, ReceiveSucceedsIfReceiptFails) {
   receiver_.fail_receives(SPRAY_WRITE_TIMEOUT);
 
   ASSERT_EQ(completions_.size(), 1);
-  EXPECT_EQ(completions_[0].err, 0);
+  EXPECT_EQ(completions_[0].error, CompletionError::kNone);
 }
 
 }  // namespace
-}  // namespace spray::provider
+}  // namespace spray::messaging

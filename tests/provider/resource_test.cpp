@@ -4,7 +4,7 @@
 #include <malloc.h>
 #include <sys/resource.h>
 
-#include "host/provider/limits.hpp"
+#include "host/messaging/limits.hpp"
 #include "provider/fabric_node.hpp"
 #include "support/api_host.hpp"
 
@@ -51,7 +51,7 @@ TEST_F(ProviderResourceTest, SlowRemovalFreesRingOfLiveOrClosedPeer) {
     if (is_closed) {
       peer.close_endpoint();
     }
-    const std::size_t expected_size = get_allocated_size() - provider::kMaxRingSize * 3 / 4;
+    const std::size_t expected_size = get_allocated_size() - messaging::kMaxRingSize * 3 / 4;
 
     remove_address(node, address);
     EXPECT_NO_THROW(poll_until([&] { return get_allocated_size() < expected_size; }));

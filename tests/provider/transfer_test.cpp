@@ -3,14 +3,14 @@
 #include <cstring>
 #include <optional>
 
-#include "host/provider/limits.hpp"
+#include "host/messaging/limits.hpp"
 #include "provider/fabric_node.hpp"
 #include "support/api_host.hpp"
 
 namespace spray::test {
 namespace {
 
-constexpr std::size_t kMaxEagerSize = provider::compute_max_eager_size(provider::kMaxRingSize);
+constexpr std::size_t kMaxEagerSize = messaging::compute_max_eager_size(messaging::kMaxRingSize);
 
 class ProviderTransferTest : public testing::Test {
  protected:
@@ -78,7 +78,7 @@ TEST_F(ProviderTransferTest, DeliversSmallAndLargeMessagesInOrder) {
 
 TEST_F(ProviderTransferTest, HoldsPayloadsAtSenderOnceReceiverHasBufferedItsLimit) {
   constexpr std::size_t kSize = 100'000;
-  constexpr std::size_t kBufferedCount = provider::kMaxBufferedSize / kSize;
+  constexpr std::size_t kBufferedCount = messaging::kMaxBufferedSize / kSize;
   // The second round needs the credits of the first.
   for (int round = 0; round < 2; ++round) {
     for (std::size_t index = 0; index < 2 * kBufferedCount; ++index) {
@@ -101,8 +101,8 @@ TEST_F(ProviderTransferTest, HoldsPayloadsAtSenderOnceReceiverHasBufferedItsLimi
 }
 
 TEST_F(ProviderTransferTest, CopiesInjectedMessagesBeyondTheBufferLimit) {
-  constexpr std::size_t kSize = provider::kMaxInjectSize;
-  constexpr std::size_t kCount = provider::kMaxBufferedSize / kSize + 20;
+  constexpr std::size_t kSize = messaging::kMaxInjectSize;
+  constexpr std::size_t kCount = messaging::kMaxBufferedSize / kSize + 20;
   for (std::size_t index = 0; index < kCount; ++index) {
     std::copy_n(&source_[index], kSize, buffer_.begin());
     ASSERT_EQ(FabricNode::retry_post([&] {

@@ -11,7 +11,7 @@ add_library(spray-fi MODULE ${sources})
 set_target_properties(spray-fi PROPERTIES UNITY_BUILD ${SPRAY_UNITY_BUILD})
 target_compile_definitions(spray-fi PRIVATE SPRAY_VERSION_MAJOR=${PROJECT_VERSION_MAJOR}
                                             SPRAY_VERSION_MINOR=${PROJECT_VERSION_MINOR})
-target_link_libraries(spray-fi PRIVATE spray::spray spray_backend spray_channel spray_socket
+target_link_libraries(spray-fi PRIVATE spray::spray spray_messaging spray_channel spray_socket
                                        ${SPRAY_FABRIC_LIBRARY})
 target_link_options(spray-fi PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                     LINKER:-z,nodelete)

@@ -13,7 +13,7 @@ namespace {
 // A name gives access to its endpoint, so the text for logs has only a digest of it.
 const char* format_name(fid_av* /*handle*/, const void* name, char* output, std::size_t* size) {
   const std::size_t digest =
-      std::hash<std::string_view>{}({static_cast<const char*>(name), kShortNameSize});
+      std::hash<std::string_view>{}({static_cast<const char*>(name), messaging::kShortNameSize});
   *size = std::snprintf(output, *size, "%s://%016zx", kProviderName, digest) + 1;
   return output;
 }

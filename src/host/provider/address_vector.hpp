@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "host/provider/domain.hpp"
-#include "host/provider/name.hpp"
+#include "host/provider/name_service.hpp"
 
 namespace spray::provider {
 

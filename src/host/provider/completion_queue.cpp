@@ -7,11 +7,13 @@
 #include <csignal>
 #include <cstring>
 #include <thread>
+#include <utility>
 
 namespace spray::provider {
 namespace {
 
 using namespace std::chrono_literals;
+using messaging::Completion;
 
 // fi_cq_sread polls for kSpinTime, and then sleeps for kSleepTime between polls.
 constexpr auto kSpinTime = 1ms;
@@ -42,7 +44,37 @@ class SignalBlock {
   sigset_t original_mask_{};
 };
 
+fi_cq_err_entry convert_completion(const Completion& completion) {
+  constexpr std::array<std::uint64_t, 5> kKindFlags = {FI_SEND, FI_RECV, FI_RMA | FI_WRITE,
+                                                       FI_RMA | FI_READ, FI_RMA | FI_REMOTE_WRITE};
+  const std::array<int, 5> errors = {0, convert_status(completion.status), FI_ETRUNC, FI_ECANCELED,
+                                     FI_ENOMSG};
+  fi_cq_err_entry entry{};
+  entry.op_context = completion.context;
+  entry.flags = kKindFlags[static_cast<std::size_t>(completion.kind)];
+  if ((entry.flags & FI_RMA) == 0) {
+    entry.flags |= completion.is_tagged ? FI_TAGGED : FI_MSG;
+  }
+  entry.flags |= completion.remote_data ? FI_REMOTE_CQ_DATA : 0;
+  entry.len = completion.size;
+  entry.data = completion.remote_data.value_or(0);
+  entry.tag = completion.tag;
+  entry.olen = completion.truncated_size;
+  entry.err = errors[static_cast<std::size_t>(completion.error)];
+  entry.prov_errno = completion.status;
+  return entry;
+}
+
+bool is_error(const Completion& completion) {
+  return completion.error != messaging::CompletionError::kNone;
+}
+
 }  // namespace
+
+int convert_status(spray_write_status status) {
+  constexpr std::array kErrors = {0, FI_ETIMEDOUT, FI_EACCES, FI_EINVAL, FI_ECANCELED, FI_EIO};
+  return kErrors.at(status);
+}
 
 int CompletionQueue::open_queue(fid_domain* domain, fi_cq_attr* attributes, fid_cq** output,
                                 void* context) {
@@ -85,20 +117,21 @@ ssize_t CompletionQueue::read_entries(fid_cq* handle, void* buffer, std::size_t 
                                       fi_addr_t* sources) {
   return run_operation([&]() -> ssize_t {
     CompletionQueue& queue = convert_handle(handle);
-    CompletionList& entries = queue.entries_;
+    messaging::CompletionList& entries = queue.entries_;
     const auto lock = queue.domain_->lock_objects();
     const int error = entries.empty() || count == 0 ? queue.domain_->make_progress() : 0;
     if (entries.empty()) {
       return error != 0 ? error : -FI_EAGAIN;
     }
-    if (fi_cq_err_entry& entry = entries.front(); entry.err != 0) {
-      const bool fails_read = (entry.flags & kFailsQueueRead) != 0;
-      entry.flags &= ~kFailsQueueRead;
-      return fails_read ? -entry.err : -FI_EAVAIL;
+    if (Completion& entry = entries.front(); is_error(entry)) {
+      // Open MPI dereferences the context of every error entry, but reports an error of fi_cq_read.
+      return std::exchange(entry.is_untracked_failure, false) ? -convert_status(entry.status)
+                                                              : -FI_EAVAIL;
     }
     std::size_t index = 0;
-    for (; index < count && !entries.empty() && entries.front().err == 0; ++index) {
-      std::memcpy(static_cast<std::byte*>(buffer) + index * queue.entry_size_, &entries.front(),
+    for (; index < count && !entries.empty() && !is_error(entries.front()); ++index) {
+      const fi_cq_err_entry entry = convert_completion(entries.front());
+      std::memcpy(static_cast<std::byte*>(buffer) + index * queue.entry_size_, &entry,
                   queue.entry_size_);
       entries.pop_front();
       if (sources != nullptr) {
@@ -113,15 +146,15 @@ ssize_t CompletionQueue::read_error(fid_cq* handle, fi_cq_err_entry* output,
                                     std::uint64_t /*flags*/) {
   CompletionQueue& queue = convert_handle(handle);
   const auto lock = queue.domain_->lock_objects();
-  if (queue.entries_.empty() || queue.entries_.front().err == 0) {
+  if (queue.entries_.empty() || !is_error(queue.entries_.front())) {
     return -FI_EAGAIN;
   }
-  queue.entries_.front().flags &= ~kFailsQueueRead;
+  const fi_cq_err_entry entry = convert_completion(queue.entries_.front());
   // With a non-zero err_data_size, err_data is the application's buffer.
   void* const error_data = output->err_data_size != 0 ? output->err_data : nullptr;
   // Version 1.20 appended src_addr, for which an older application has no space.
   constexpr std::size_t kOldSize = offsetof(fi_cq_err_entry, err_data_size) + sizeof(std::size_t);
-  std::memcpy(output, &queue.entries_.front(), kOldSize);
+  std::memcpy(output, &entry, kOldSize);
 #if SPRAY_HAS_LIBFABRIC_1_20
   if (FI_VERSION_GE(queue.domain_->get_api_version(), FI_VERSION(1, 20))) {
     output->src_addr = FI_ADDR_NOTAVAIL;

@@ -2,8 +2,8 @@
 
 #include <cstdio>
 
+#include "host/messaging/operation.hpp"
 #include "host/provider/domain.hpp"
-#include "host/provider/operation.hpp"
 
 namespace spray::provider {
 
@@ -15,7 +15,7 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq> {
   CompletionQueue(Domain& domain, std::size_t entry_size, void* context);
 
   [[nodiscard]] const Domain& get_domain() const { return *domain_; }
-  [[nodiscard]] CompletionList& get_entries() { return entries_; }
+  [[nodiscard]] messaging::CompletionList& get_entries() { return entries_; }
 
  private:
   static ssize_t read_entries(fid_cq* handle, void* buffer, std::size_t count, fi_addr_t* sources);
@@ -25,11 +25,14 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq> {
 
   Reference<Domain> domain_;
   std::size_t entry_size_;
-  CompletionList entries_;
+  messaging::CompletionList entries_;
   // A signal ends every blocking read in progress, or else the next one.
   std::atomic<std::uint64_t> signal_count_ = 0;
   std::atomic<std::uint64_t> delivered_signal_count_ = 0;
 };
+
+// The positive libfabric code of an operation that has ended with `status`, or 0.
+int convert_status(spray_write_status status);
 
 // The provider has no wait object that an application could hold.
 inline bool is_supported_wait_object(fi_wait_obj wait_object) {

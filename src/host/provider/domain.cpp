@@ -18,7 +18,8 @@ class MemoryRegion : public Object<MemoryRegion, fid_mr> {
     key = FI_KEY_NOTAVAIL;
     if ((access & (FI_REMOTE_READ | FI_REMOTE_WRITE)) != 0) {
       const auto lock = domain.lock_objects();
-      key = domain.add_region(memory, access);
+      key = domain.add_region(memory, {.is_readable = (access & FI_REMOTE_READ) != 0,
+                                       .is_writable = (access & FI_REMOTE_WRITE) != 0});
     }
   }
 
@@ -108,7 +109,7 @@ void Domain::remove_messenger(Messenger& messenger) {
                 [&](const EnabledEndpoint& endpoint) { return endpoint.messenger == &messenger; });
 }
 
-spray_key Domain::add_region(std::span<std::byte> memory, std::uint64_t access) {
+spray_key Domain::add_region(std::span<std::byte> memory, messaging::RegionAccess access) {
   spray_key key = 0;
   do {
     key = backend::draw_secret<spray_key>();
@@ -126,7 +127,7 @@ spray_key Domain::add_region(std::span<std::byte> memory, std::uint64_t access) 
 
 void Domain::remove_region(spray_key key) {
   // No endpoint may accept a further read while another waits for its accepted ones.
-  std::vector<std::pair<Messenger*, std::shared_ptr<ReadableRegion>>> readable_regions;
+  std::vector<std::pair<Messenger*, std::shared_ptr<messaging::ReadableRegion>>> readable_regions;
   for (const EnabledEndpoint& endpoint : endpoints_) {
     if (auto region = endpoint.messenger->revoke_region(key)) {
       readable_regions.emplace_back(endpoint.messenger, std::move(region));

@@ -7,10 +7,13 @@
 #include <span>
 #include <vector>
 
+#include "host/messaging/messenger.hpp"
 #include "host/provider/fabric.hpp"
-#include "host/provider/messenger.hpp"
 
 namespace spray::provider {
+
+using messaging::Messenger;
+using messaging::Name;
 
 class AddressVector;
 
@@ -28,9 +31,9 @@ class Domain : public Object<Domain, fid_domain> {
 
   void add_messenger(Messenger& messenger, const AddressVector& address_vector);
   void remove_messenger(Messenger& messenger);
-  [[nodiscard]] ProgressThread& get_progress_thread() { return progress_thread_; }
+  [[nodiscard]] messaging::ProgressThread& get_progress_thread() { return progress_thread_; }
 
-  spray_key add_region(std::span<std::byte> memory, std::uint64_t access);
+  spray_key add_region(std::span<std::byte> memory, messaging::RegionAccess access);
   void remove_region(spray_key key);
 
   // Passes the size of an address vector to every endpoint.
@@ -48,7 +51,7 @@ class Domain : public Object<Domain, fid_domain> {
  private:
   struct ExposedRegion {
     std::span<std::byte> memory;
-    std::uint64_t access;
+    messaging::RegionAccess access;
   };
 
   struct EnabledEndpoint {
@@ -65,8 +68,8 @@ class Domain : public Object<Domain, fid_domain> {
   std::vector<EnabledEndpoint> endpoints_;
   std::map<spray_key, ExposedRegion> regions_;
   std::size_t peer_count_ = 0;
-  ProgressThread progress_thread_{[this] { return make_background_progress(); },
-                                  has_automatic_progress_};
+  messaging::ProgressThread progress_thread_{[this] { return make_background_progress(); },
+                                             has_automatic_progress_};
 };
 
 }  // namespace spray::provider

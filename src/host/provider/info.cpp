@@ -10,7 +10,7 @@
 #include <memory>
 #include <string>
 
-#include "host/provider/name.hpp"
+#include "host/provider/name_service.hpp"
 #include "host/provider/object.hpp"
 
 namespace spray::provider {
@@ -73,21 +73,21 @@ InfoPointer make_default_info() {
   InfoPointer info = duplicate_info(nullptr);
   fi_tx_attr& transmit = *info->tx_attr;
   transmit.msg_order = kMessageOrder;
-  transmit.inject_size = kMaxInjectSize;
-  transmit.size = kQueueSize;
+  transmit.inject_size = messaging::kMaxInjectSize;
+  transmit.size = messaging::kQueueSize;
   transmit.iov_limit = transmit.rma_iov_limit = 1;
 
   fi_rx_attr& receive = *info->rx_attr;
   receive.msg_order = kMessageOrder;
-  receive.total_buffered_recv = kMaxBufferedSize - kBufferCreditThreshold;
-  receive.size = kQueueSize;
+  receive.total_buffered_recv = messaging::kMaxBufferedSize - messaging::kBufferCreditThreshold;
+  receive.size = messaging::kQueueSize;
   receive.iov_limit = 1;
 
   fi_ep_attr& endpoint = *info->ep_attr;
   endpoint.type = FI_EP_RDM;
   endpoint.protocol = kProtocol;
   endpoint.mem_tag_format = kTagFormat;
-  endpoint.protocol_version = kProtocolVersion;
+  endpoint.protocol_version = messaging::kProtocolVersion;
   endpoint.max_msg_size = SPRAY_MAX_WRITE_SIZE;
   endpoint.tx_ctx_cnt = endpoint.rx_ctx_cnt = 1;
 
@@ -154,7 +154,7 @@ bool satisfies_hints(const fi_info& offer, const fi_info& hints) {
   return is_subset(hints.caps, kCapabilities) && hints.addr_format == FI_FORMAT_UNSPEC &&
          (hints.src_addr == nullptr || hints.src_addrlen >= sizeof(SourceAddress)) &&
          (hints.dest_addr == nullptr ||
-          (hints.dest_addrlen >= kShortNameSize &&
+          (hints.dest_addrlen >= messaging::kShortNameSize &&
            hints.dest_addrlen == Name::import_name(hints.dest_addr).get_size())) &&
          satisfies_attributes(&fi_info::tx_attr) && satisfies_attributes(&fi_info::rx_attr) &&
          satisfies_attributes(&fi_info::ep_attr) && satisfies_attributes(&fi_info::domain_attr) &&

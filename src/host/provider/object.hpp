@@ -5,12 +5,15 @@
 
 #include <atomic>
 #include <cstddef>
+#include <exception>
 #include <type_traits>
 
 #define SPRAY_HAS_LIBFABRIC_1_20 (FI_MAJOR_VERSION > 1 || FI_MINOR_VERSION >= 20)
 
 // What all of the provider's libfabric objects share.
 namespace spray::provider {
+
+inline constexpr const char* kProviderName = "spray";
 
 // Converts to any operation that returns an error code, and returns -FI_ENOSYS.
 struct Unsupported {
@@ -24,6 +27,8 @@ struct Unsupported {
   }
 };
 inline constexpr Unsupported kUnsupported;
+
+void log_error(const std::exception& error);
 
 // Logs the exception that is being handled, and returns its negative libfabric error code.
 int convert_current_exception() noexcept;

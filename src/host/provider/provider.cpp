@@ -11,7 +11,6 @@
 #include "base/error.hpp"
 #include "host/provider/fabric.hpp"
 #include "host/provider/info.hpp"
-#include "host/provider/limits.hpp"
 
 namespace spray::provider {
 namespace {
@@ -29,27 +28,31 @@ fi_provider descriptor = {.version = FI_VERSION(SPRAY_VERSION_MAJOR, SPRAY_VERSI
                           .fabric = Fabric::open_fabric,
                           .cleanup = nullptr};
 
-int log_error(const std::exception& error, int code) {
-  fi_log(&descriptor, FI_LOG_WARN, FI_LOG_CORE, __func__, __LINE__, "%s\n", error.what());
+int report_error(const std::exception& error, int code) {
+  log_error(error);
   return -code;
 }
 
 }  // namespace
+
+void log_error(const std::exception& error) {
+  fi_log(&descriptor, FI_LOG_WARN, FI_LOG_CORE, __func__, __LINE__, "%s\n", error.what());
+}
 
 int convert_current_exception() noexcept {
   try {
     throw;
   } catch (const Error& error) {
     constexpr std::array kCodes = {0, FI_EINVAL, FI_EAGAIN, FI_ENOMEM, FI_EIO};
-    return log_error(error, kCodes[error.get_result()]);
+    return report_error(error, kCodes[error.get_result()]);
   } catch (const InputError& error) {
-    return log_error(error, FI_EINVAL);
+    return report_error(error, FI_EINVAL);
   } catch (const std::system_error& error) {
-    return log_error(error, error.code().value());
+    return report_error(error, error.code().value());
   } catch (const std::bad_alloc& error) {
-    return log_error(error, FI_ENOMEM);
+    return report_error(error, FI_ENOMEM);
   } catch (const std::exception& error) {
-    return log_error(error, FI_EOTHER);
+    return report_error(error, FI_EOTHER);
   }
 }
 

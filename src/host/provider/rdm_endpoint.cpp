@@ -5,8 +5,16 @@
 #include <limits>
 #include <memory>
 
+#include "host/provider/failure_policy.hpp"
+
 namespace spray::provider {
 namespace {
+
+using messaging::CompletionLevel;
+using messaging::Operation;
+using messaging::OperationKind;
+using messaging::PeekAction;
+using messaging::RmaTarget;
 
 constexpr std::uint64_t kCommonFlags = FI_COMPLETION | FI_MORE | RdmEndpoint::kDefaultFlags;
 constexpr std::uint64_t kLevelFlags =
@@ -15,7 +23,7 @@ constexpr std::uint64_t kTransmitFlags =
     kCommonFlags | kLevelFlags | RdmEndpoint::kNoCompletion | FI_INJECT | FI_REMOTE_CQ_DATA;
 
 bool are_receive_flags_valid(const Operation& receive, std::uint64_t flags) {
-  const bool is_search = receive.is_tagged() && (flags & (FI_PEEK | FI_CLAIM)) != 0;
+  const bool is_search = receive.is_tagged && (flags & (FI_PEEK | FI_CLAIM)) != 0;
   return (flags & ~(kCommonFlags | (is_search ? FI_PEEK | FI_CLAIM | FI_DISCARD : 0))) == 0;
 }
 
@@ -25,6 +33,20 @@ CompletionLevel select_level(std::uint64_t flags) {
   }
   return (flags & FI_DELIVERY_COMPLETE) != 0 ? CompletionLevel::kDelivery
                                              : CompletionLevel::kTransmit;
+}
+
+OperationKind select_kind(std::uint64_t flags) {
+  if ((flags & FI_RMA) != 0) {
+    return (flags & FI_READ) != 0 ? OperationKind::kRead : OperationKind::kWrite;
+  }
+  return (flags & FI_RECV) != 0 ? OperationKind::kReceive : OperationKind::kSend;
+}
+
+PeekAction select_peek_action(std::uint64_t flags) {
+  if ((flags & FI_DISCARD) != 0) {
+    return PeekAction::kDiscard;
+  }
+  return (flags & FI_CLAIM) != 0 ? PeekAction::kClaim : PeekAction::kKeep;
 }
 
 SourceAddress read_source_address(const fi_info& info) {
@@ -80,8 +102,10 @@ int RdmEndpoint::close_endpoint(::fid* handle) {
   }
   auto lock = endpoint->domain_->lock_objects();
   endpoint->domain_->remove_messenger(*endpoint->messenger_);
-  const int result =
-      endpoint->messenger_->finish_operations([&] { endpoint->domain_->make_progress(); });
+  const int result = run_operation([&] {
+    return -convert_status(
+        endpoint->messenger_->finish_operations([&] { endpoint->domain_->make_progress(); }));
+  });
   endpoint->messenger_->close_endpoint(lock);
   endpoint->messenger_.reset();
   return result;
@@ -137,10 +161,11 @@ int RdmEndpoint::enable_endpoint() {
   if (!address_vector_ || (!transmit_.queue && !receive_.queue)) {
     return address_vector_ ? -FI_ENOCQ : -FI_ENOAV;
   }
-  EndpointSettings settings = EndpointSettings::read_environment(source_.node.data());
+  messaging::EndpointSettings settings = read_endpoint_settings(source_.node.data());
+  settings.log_error = log_error;
   settings.has_directed_receive = has_directed_receive_;
   settings.has_high_priority = has_high_priority_;
-  const auto get_completions = [this](const Direction& direction) -> CompletionList& {
+  const auto get_completions = [this](const Direction& direction) -> messaging::CompletionList& {
     return direction.queue ? (*direction.queue)->get_entries() : unbound_completions_;
   };
   messenger_.emplace(settings, get_completions(transmit_), get_completions(receive_),
@@ -171,7 +196,7 @@ int RdmEndpoint::copy_name(::fid* handle, void* output, std::size_t* size) {
     }
     Name name = endpoint.messenger_->get_name();
     // A smaller buffer is a query of the size.
-    if (*size >= kShortNameSize && *size < name.get_size()) {
+    if (*size >= messaging::kShortNameSize && *size < name.get_size()) {
       name = name.make_short_name();
     }
     return export_name(name, output, size) ? 0 : -FI_ETOOSMALL;
@@ -199,7 +224,8 @@ std::optional<Operation> RdmEndpoint::Direction::make_operation(const fi_msg_tag
                         message.msg_iov->iov_len};
   }
   operation.context = message.context;
-  operation.completion_flags = kind;
+  operation.kind = select_kind(kind);
+  operation.is_tagged = (kind & FI_TAGGED) != 0;
   operation.tag = message.tag;
   operation.ignored_tag_bits = (kind & FI_RECV) != 0 ? message.ignore : 0;
   operation.level = select_level((flags & kLevelFlags) != 0 ? flags : default_flags);
@@ -242,7 +268,7 @@ ssize_t RdmEndpoint::post_receive(const fi_msg_tagged& message, std::uint64_t ki
       return -FI_EINVAL;
     }
     if ((flags & FI_PEEK) != 0) {
-      messenger_->peek_message(*operation, source, flags);
+      messenger_->peek_message(*operation, source, select_peek_action(flags));
       return 0;
     }
     messenger_->post_receive(*operation, source);
@@ -268,7 +294,7 @@ ssize_t RdmEndpoint::post_transmit(const fi_msg_tagged& message, std::uint64_t k
       return -FI_EBADFLAGS;
     }
     if (operation->buffer.size() >
-        (operation->is_injected ? kMaxInjectSize : SPRAY_MAX_WRITE_SIZE)) {
+        (operation->is_injected ? messaging::kMaxInjectSize : SPRAY_MAX_WRITE_SIZE)) {
       return -FI_EMSGSIZE;
     }
     if ((flags & kNoCompletion) != 0) {

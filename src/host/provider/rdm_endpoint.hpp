@@ -38,9 +38,9 @@ class RdmEndpoint : public Object<RdmEndpoint, fid_ep> {
 
     int bind_queue(CompletionQueue& new_queue, std::uint64_t flags);
     // Returns nothing if `message` has more than one buffer.
-    [[nodiscard]] std::optional<Operation> make_operation(const fi_msg_tagged& message,
-                                                          std::uint64_t kind,
-                                                          std::uint64_t flags) const;
+    [[nodiscard]] std::optional<messaging::Operation> make_operation(const fi_msg_tagged& message,
+                                                                     std::uint64_t kind,
+                                                                     std::uint64_t flags) const;
   };
 
   static int close_endpoint(::fid* handle);
@@ -62,7 +62,8 @@ class RdmEndpoint : public Object<RdmEndpoint, fid_ep> {
   std::optional<Reference<AddressVector>> address_vector_;
   Direction transmit_;
   Direction receive_;
-  CompletionList unbound_completions_;  // Stands in for the queue of a side that is not used.
+  messaging::CompletionList
+      unbound_completions_;             // Stands in for the queue of a side that is not used.
   std::optional<Messenger> messenger_;  // Present once the endpoint is enabled.
   std::optional<NameServer> name_server_;
 };

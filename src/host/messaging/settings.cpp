@@ -1,0 +1,34 @@
+#include "host/messaging/settings.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "host/backend/options.hpp"
+
+namespace spray::messaging {
+namespace {
+
+// A short timeout of libspray says nothing of how long a live peer computes between two polls.
+constexpr std::chrono::milliseconds kMinLingerTimeout{5000};
+
+constexpr std::uint32_t kDefaultBufferLimitMib = 4096;
+
+}  // namespace
+
+EndpointSettings EndpointSettings::read_environment(const char* addresses,
+                                                    std::uint32_t default_timeout_ms) {
+  EndpointSettings settings;
+  // The variable can name an address for each plane, which `addresses` cannot.
+  settings.options.addresses = std::getenv("SPRAY_ADDRESSES") == nullptr ? addresses : nullptr;
+  settings.linger_timeout =
+      std::max(backend::resolve_options(settings.options).timeout, kMinLingerTimeout);
+  if (backend::resolve_text(nullptr, "SPRAY_TIMEOUT_MS").empty()) {
+    settings.options.timeout_ms = default_timeout_ms;
+  }
+  const std::size_t buffer_limit_mib = backend::resolve_integer(
+      {"buffer_limit_mib", "SPRAY_BUFFER_LIMIT_MIB", 1, UINT32_MAX}, 0, kDefaultBufferLimitMib);
+  settings.buffer_limit = buffer_limit_mib << 20;
+  return settings;
+}
+
+}  // namespace spray::messaging
