@@ -17,7 +17,8 @@ A watched port takes `GeneralPort`, so the fast ports are unchanged. The series 
 
 ## DCQCN
 
-Written from the paper's equations, with lazy timers. The paper's text was not at hand: its parameters and its result (over 39 Gbit/s for up to 20 senders) are quoted from memory, and the hyper step of ten additive ones is a guess.
+Written from the paper's equations, with lazy timers. Its parameters and its result were first quoted from memory, and then checked against sections 5.2 and 6.1: all held, except that the incast has up to 19 senders, not 20. The hyper step of ten additive ones is a guess.
+The paper's queue of at most 100 KB is met with 2 senders only (95, 162, 206, 223 and 228 KB with 2, 4, 8, 16 and 19).
 ACKs echo marks, so the sender applies the 50 us limit on notifications. 2, 4, 8 and 20 senders give 39.84, 39.87, 39.78 and 38.75 Gbit/s after 25 ms.
 
 On 800 Gbit/s, as a share of the ideal time, healthy:
