@@ -59,7 +59,12 @@ Seeds 1 to 40 with parity and the scan:
 What remains is in the interval: 45% of the transport's loss over W, and 15% of a healthy step's deviation. I fitted both by eye to the misses of these seeds and of the independent check's.
 That the first falls as 1/W rests on two scenarios, at W 2 and 5. W grows with the sample and later samples supersede earlier ones, since `--precision 0.07` was otherwise not reached in 5,000 steps.
 
-Not built: one run that splices many excerpts of the job. It would accumulate the long memory and pay for the cold step once, but needs a scenario with a list of step indices.
+Not built: one run that splices many excerpts of the job. It would accumulate the long memory and pay for the cold step once. I expected much of it, until I fed the estimator the full run's own step times,
+which have all of the history: on seeds 1 to 36 the median error was 7.9%, against 5.5% from real samples, and 5.5% with 180 steps, as if no step were a warm-up. (That oracle overstates the error of the 10 scenarios with `compute_time`, whose step indices drift.)
+So the median is set by noise and not by memory, and a splice that still needs one warm-up step for a lossy fault would lower it by about a sixth.
+
+Ordering a stratum's candidates by their overrun, and a control's by their ideal time, gave nothing either: with that oracle, on 30 scenarios and 8 draws each, the geometric mean of the errors was 3.3% before and after.
+Where the ideal times explain little, the overrun explains under 5% of the excess's variance in most scenarios, and the 20 slowest of 2,000 steps hold 10% to 34% of the loss.
 Pairing each sample with the same step without faults was rejected from the full runs: the deviation with faults is several times the healthy one in most scenarios.
 
 ## Held-out results

@@ -9,8 +9,15 @@
 namespace spray::forecast {
 namespace {
 
-// A round ends with its slowest sample, so a cluster needs several. Each later one adds half.
-constexpr std::uint64_t kMinRoundStepCount = 30;
+// A round ends with its slowest sample, so a cluster needs several, unless each step keeps many
+// machines busy by itself. A later round adds at least half of the steps so far.
+std::uint64_t count_min_round_steps(const Job& job) {
+  constexpr double kRoundPacketCount = 2e11;
+  constexpr double kMinStepCount = 10;
+  constexpr double kMaxStepCount = 30;
+  return static_cast<std::uint64_t>(std::clamp(
+      kRoundPacketCount / std::max(job.get_packet_count(), 1.0), kMinStepCount, kMaxStepCount));
+}
 
 // Of Student's t at 97.5%; within 2% from 3 degrees of freedom on.
 double get_t_quantile(double degrees_of_freedom) {
@@ -66,7 +73,7 @@ void Forecast::draw_round() {
     return;
   }
   // Only the last round depends on the limit, so a resume with a higher one keeps every sample.
-  const std::uint64_t round_size = std::max(kMinRoundStepCount, step_count / 2);
+  const std::uint64_t round_size = std::max(count_min_round_steps(job_), step_count / 2);
   is_last_round_ = limits_.step_count - step_count < round_size;
   std::vector<Sample> samples = strata_.draw_samples(
       planned_timeline_, std::min(limits_.step_count - step_count, round_size));

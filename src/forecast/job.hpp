@@ -57,6 +57,8 @@ class Job {
   [[nodiscard]] std::uint32_t get_fault_type(std::uint32_t fault_class) const {
     return fault_types_[fault_class];
   }
+  // Of one step.
+  [[nodiscard]] double get_packet_count() const { return plan_.get_packet_count(); }
   // For how many steps a NIC remembers a loss, and sends more parity.
   [[nodiscard]] std::uint64_t count_remembering_steps() const;
   [[nodiscard]] bool is_lossy_class(std::uint32_t fault_class) const {
