@@ -1,4 +1,4 @@
-"""Checks the promises of docs/promises.md from outside, while networks and processes fail."""
+"""Checks the promises of tests/README.md from outside, while networks and processes fail."""
 
 import argparse
 import os

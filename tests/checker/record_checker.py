@@ -1,4 +1,4 @@
-"""Judges a record against docs/promises.md. Each violation starts with its promise's number."""
+"""Judges a record against tests/README.md. Each violation starts with its promise's number."""
 
 import zlib
 from collections import Counter, defaultdict

@@ -17,7 +17,7 @@ EPOCH_PATTERN = r"epoch \d+ starts"
 
 
 class Violation(Exception):
-    """The message starts with the number of a promise in docs/promises.md."""
+    """The message starts with the number of a promise in tests/README.md."""
 
 
 def wait_until(condition: Callable[[], object], failure: str, interval: float = 0.005) -> None:
