@@ -1,4 +1,4 @@
-# Control packets filled a slow UDP port, and writes timed out (fixed up to about 400 senders)
+# Control packets filled a slow UDP port, and writes timed out
 
 - **Found by** independent tests of the clients: `udp-slow-bottleneck-incast-collapse`, `udp-policer-mtu-probe-collapse` and `udp-slow-peer-beside-fast-peer`.
 - **How it showed.** 64 senders wrote 16 KiB each through 10 Mbit/s with a queue of 256 KiB. 39 writes failed, and over 40 senders warned of an MTU black hole that did not exist.
@@ -42,3 +42,23 @@ A repeated query leaves on up to three planes and each has two replies, so one p
 
 A policer has no queue, so its round trips are short and cause no backoff. 48 senders behind 12 MB/s move 24 MiB in 8 s, against 12 s before. Neither version moves 64 MiB in 70 s: 6 million packets of 147 bytes on average take the tokens.
 That needs a backoff from the share of lost packets, which would pace a window below one packet.
+
+## Admission by queries
+
+The receiver paused only senders whose data arrived. Behind a full queue most senders' data never does, so each took its stall for a fault of the path, and sent MTU probes and route searches.
+768 senders of 8 KiB, two steps whose data alone takes 11 s; one run each, at a load of 40 to 65. Each row adds to the one above.
+
+| Change | Failures of 1,536 | Seconds | Senders' control packets |
+| --- | ---: | ---: | ---: |
+| Before | 1,120 | 19 | 139,000 |
+| `LossBackoff` | 1,160 | 19 | 145,000 |
+| One plane and one reply for a query or probe, as proposed above | 774 | 21 | 123,000 |
+| A query that shows a loss is demand for the admission queue | 0 | 47 | 261,000 |
+| (The same without the single reply: unfinished after 70 s) | | | |
+| Each pause without an ACK quadruples the query interval; no idle admission after a loss | 0 | 31 | 44,000 |
+| No route search after such a pause | 0 | 25 | 38,000 |
+
+A pause restarts the sender's timeouts, and with them its backoff: that is why the first version without failures spent 80% of the port on queries. MTU probes still take about a fifth. They stay, since a black hole can hide beside an incast.
+
+`LossBackoff` is for the policer: 48 senders move 64 MiB twice behind 12 MB/s in 15 s, against 40 s before, with 155,000 control packets in place of 2 million. Limits of 5 ms, 20 ms and 1 s were alike there.
+Tests: `network.SlowUdpStarvationTest`, which was the known issue's, `LossBackoffTest` and `FlowControlTest.PausesSenders...`.

@@ -173,7 +173,8 @@ void Receiver::handle_query(NicContext& nic, const PathHealth& health, const Pac
           rejections_.find_refusal(header.source, header.sequence).value_or(WriteStatus::kOk)) &
       0xfU;
   send_ack(nic, health, reply, query.member_count, now);
-  if (const std::optional<std::uint32_t> plane = draw_second_reply_plane(nic, member.plane)) {
+  if (const std::optional<std::uint32_t> plane = draw_second_reply_plane(nic, member.plane);
+      plane && !is_low_priority(header)) {
     reply.return_planes = PlaneMask{1} << *plane;
     send_ack(nic, health, reply, query.member_count, now);
   }

@@ -2,7 +2,7 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 # libfabric's programs cannot load a provider that was built with a sanitizer; "Slow" excludes them.
 foreach(name IN ITEMS PathMtuTest PlaneFaultTest ReceiverKillTest ServeAddressTest SlowOutageTest
-                      SlowUdpBottleneckTest SlowUdpCollapseTest SlowKnownIssueUdpBottleneckTest
+                      SlowUdpBottleneckTest SlowUdpCollapseTest SlowUdpStarvationTest
                       SlowLibfabricClientTest)
   add_test(NAME network.${name}
            COMMAND Python3::Interpreter -B -m unittest --verbose namespace_test.${name}

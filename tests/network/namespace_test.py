@@ -250,9 +250,10 @@ class SlowUdpCollapseTest(UdpBottleneckTestCase):
         self.assertIn("; 0 failures;", self.output)
 
 
-class SlowKnownIssueUdpBottleneckTest(UdpBottleneckTestCase):
+class SlowUdpStarvationTest(UdpBottleneckTestCase):
+    """Most senders' first packets are all dropped, so the receiver sees only their queries."""
+
     incast_arguments = ("768", "6")
 
-    @unittest.expectedFailure
     def test_incast_through_a_slow_port(self) -> None:
         self.assertIn("; 0 failures;", self.output)

@@ -98,6 +98,22 @@ TEST(WindowLimiterTest, AnExpiredPauseSendsOnePacketAndAnAdmissionTheWindow) {
   EXPECT_GE(count_packets_until(1s), 64);
 }
 
+TEST(LossBackoffTest, GrowsOnlyWhileMostPacketsAreLost) {
+  LossBackoff backoff;
+  Picoseconds now{0};
+  const auto run_rounds = [&](std::uint32_t delivered_count, std::uint32_t lost_count) {
+    for (int round = 0; round < 20; ++round) {
+      backoff.record_deliveries(delivered_count);
+      backoff.record_losses(lost_count, now += 1s);
+    }
+    return backoff.get_interval();
+  };
+
+  EXPECT_EQ(run_rounds(6, 10), 0s);
+  EXPECT_EQ(run_rounds(1, 15), 20ms);
+  EXPECT_EQ(run_rounds(16, 0), 0s);
+}
+
 TEST(FlowControlTest, DropsOnlyOldRequestsAndOnlyWhileSendersWait) {
   const PlaneSockets sockets(backend::resolve_options({}), 1);
   PeerTable peers(sockets.get_address());
@@ -126,6 +142,42 @@ TEST(FlowControlTest, DropsOnlyOldRequestsAndOnlyWhileSendersWait) {
   EXPECT_TRUE(is_dropped(transport::PacketKind::kProbe, 1h));
   EXPECT_FALSE(is_dropped(transport::PacketKind::kQuery, -1h));
   EXPECT_FALSE(is_dropped(transport::PacketKind::kAck, 1h));
+}
+
+TEST(FlowControlTest, PausesSendersOfLostDataOnlyBesideArrivingDataAndNotForEver) {
+  const PlaneSockets sockets(backend::resolve_options({}), 1);
+  PeerTable peers(sockets.get_address());
+  const transport::Profile profile({.timeout = 1s}, transport::HostNetwork{.plane_count = 8}, 1);
+  transport::Endpoint endpoint(profile, 0);
+  FlowControl flow_control(sockets, peers, endpoint, profile.config);
+  for (EndpointAddress address = sockets.get_address(); address.identity <= 20;
+       ++address.identity) {
+    peers.add_peer(address);
+  }
+  // Peer 1 sends data, and the others queries. Returns the number of notices to the last so far.
+  const auto run_round = [&](std::chrono::seconds time, bool has_data) {
+    transport::PacketHeader header{};
+    header.source = 1;
+    peers.get_peer(1).last_packet_time = WallTime{time};
+    if (has_data) {
+      flow_control.record_data(header, 0, 1);
+    }
+    header.kind = transport::PacketKind::kQuery;
+    header.query = {};
+    header.query.end_sequence = header.query.member_count = 1;
+    for (header.source = 2; header.source <= 20; ++header.source) {
+      static_cast<void>(endpoint.handle_packet(header, {}, 0ms));
+      flow_control.record_query(header, 0, 0ms, WallTime{time});
+    }
+    flow_control.finish_round(0ms);
+    return peers.get_peer(20).sent_notice_number;
+  };
+
+  EXPECT_EQ(run_round(1s, false), 0);
+  EXPECT_EQ(run_round(2s, true), 1);
+  EXPECT_EQ(run_round(3s, false), 1);
+  EXPECT_EQ(run_round(17s, true), 2);
+  EXPECT_EQ(run_round(19s, true), 2);
 }
 
 // A sender with a long write, whose peer acknowledges nothing.

@@ -361,6 +361,33 @@ TEST(RouteSearchTest, SlowCrossesMtuBlackHoleOnOneWayPlanes) {
   EXPECT_EQ(status, SPRAY_WRITE_OK);
 }
 
+TEST(BlackHoleTest, CrossesOneThatNarrowsAgain) {
+  spray_options options = make_options(5000);
+  options.plane_count = 3;
+  const std::vector source = test::generate_bytes(400'000, 1);
+  test::Host sender(0, options);
+  test::Host receiver(source.size(), options);
+  Relay forward_relay(receiver.endpoint.get_address());
+  Relay backward_relay(sender.endpoint.get_address());
+  receiver.endpoint.connect_peer(backward_relay.get_address());
+  const spray_peer peer = sender.endpoint.connect_peer(forward_relay.get_address());
+  for (const std::size_t path_mtu : {1450, 576}) {
+    const auto filter = [path_mtu](Datagram& datagram) {
+      constexpr std::size_t kIpAndUdpHeaderSize = 28;
+      datagram.copy_count = datagram.bytes.size() + kIpAndUdpHeaderSize > path_mtu ? 0 : 1;
+    };
+    forward_relay.set_filter(filter);
+    backward_relay.set_filter(filter);
+    std::ranges::fill(receiver.memory, std::byte{0});
+    for (int count = 0; count < 4; ++count) {
+      ASSERT_EQ(sender.complete_write(make_write(peer, receiver.region.get_key(), 0, source)),
+                SPRAY_WRITE_OK)
+          << path_mtu;
+    }
+    EXPECT_TRUE(receiver.memory == source);
+  }
+}
+
 TEST(CloseTest, RepeatsTheAcknowledgementOnEveryPlane) {
   for (std::uint32_t plane = 0; plane < 8; ++plane) {
     test::Host sender(0, make_options(30'000));

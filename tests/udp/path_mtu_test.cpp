@@ -43,22 +43,22 @@ class PathMtuDiscoveryTest : public testing::Test {
   std::string run_discovery(const std::function<bool(std::uint32_t, Picoseconds)>& passes_probe) {
     testing::internal::CaptureStderr();
     peer_.mtu_probe_series.lossy_planes = 1U << kWorkingPlane;
-    Picoseconds now{0};
-    discovery_.record_loss(peer_, kMtu, now);
+    discovery_.record_loss(peer_, kMtu, now_);
     for (int retest_count = 0; retest_count <= 3; ++retest_count) {
       for (pollfd descriptor{socket_.get_descriptor(), POLLIN, 0}; poll(&descriptor, 1, 20) == 1;) {
         const Notice probe = receive_probe();
-        now += std::chrono::microseconds{10};
-        if (passes_probe(probe.value, now)) {
-          discovery_.handle_probe_reply(peer_, kWorkingPlane, probe, now);
+        now_ += std::chrono::microseconds{10};
+        if (passes_probe(probe.value, now_)) {
+          discovery_.handle_probe_reply(peer_, kWorkingPlane, probe, now_);
         }
       }
-      now += std::chrono::milliseconds{100};
-      payload_size_ = discovery_.find_max_payload_size(peer_, kWorkingPlane, now);
+      now_ += std::chrono::milliseconds{100};
+      payload_size_ = discovery_.find_max_payload_size(peer_, kWorkingPlane, now_);
     }
     return testing::internal::GetCapturedStderr();
   }
 
+  Picoseconds now_{0};
   std::uint32_t payload_size_ = 0;
   PlaneSockets sockets_{make_options(), 1};
   PeerTable peers_{sockets_.get_address()};
@@ -66,6 +66,13 @@ class PathMtuDiscoveryTest : public testing::Test {
   LoopbackSocket socket_;
   Peer& peer_ = add_peer();
 };
+
+TEST_F(PathMtuDiscoveryTest, FirstLossFindsBlackHoleThatHasNarrowed) {
+  for (const std::uint32_t max_size : {kMtu / 2, kMtu / 4}) {
+    run_discovery([&](std::uint32_t size, Picoseconds /*now*/) { return size <= max_size; });
+    EXPECT_EQ(payload_size_, max_size);
+  }
+}
 
 TEST_F(PathMtuDiscoveryTest, UnansweredRoundMovesToPlaneThatReplies) {
   for (int second = 0; second < 3; ++second) {

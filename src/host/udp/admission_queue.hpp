@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <utility>
@@ -30,10 +31,15 @@ class AdmissionQueue {
   void record_data(NicId peer, std::uint64_t size, bool has_backlog, Picoseconds now,
                    transport::Priority priority = transport::Priority::kNormal);
 
+  // A sender's data was dropped on its way. Empty sockets then do not show spare capacity.
+  void record_loss(Picoseconds now) { loss_end_time_ = now + kMaxTurnTime; }
+
   // Ends expired turns and admits waiting senders. `is_idle`: the sockets are empty.
   void admit_senders(bool is_idle, Picoseconds now);
   [[nodiscard]] Picoseconds get_next_deadline() const {
-    return count_waiting_peers() == 0 ? kNever : last_admission_time_ + kIdleAdmissionInterval;
+    return count_waiting_peers() == 0
+               ? kNever
+               : std::max(last_admission_time_ + kIdleAdmissionInterval, loss_end_time_);
   }
 
   [[nodiscard]] std::size_t count_waiting_peers() const {
@@ -71,6 +77,7 @@ class AdmissionQueue {
   std::array<std::deque<NicId>, 2> waiting_peers_;  // By priority.
   std::uint32_t admission_count_ = 0;
   Picoseconds last_admission_time_{0};
+  Picoseconds loss_end_time_{0};
   std::vector<FlowCommand> commands_;
 };
 

@@ -101,10 +101,12 @@ void BatchSender::add_control_packet(const transport::PacketHeader& header,
     burst = &open_burst(peer, route, header);
   }
   burst->has_only_acks &= header.kind == transport::PacketKind::kAck && header.ack.arrived != 0;
-  // Both ends of a stalled connection have working routes. The cause may be an MTU black hole that
-  // drops batched queries or replies, and only the losses that those report start MTU probes.
+  // Queries and their replies must pass an MTU black hole, since only the losses that they report
+  // start MTU probes. So must the ACKs of a stalled connection, whose ends have working routes.
   const std::uint32_t max_appended_size =
-      peer.working_routes.get_planes() != 0 ? transport::kMinMtu : std::min(mtu_, kMaxAppendedSize);
+      !burst->has_only_acks || peer.working_routes.get_planes() != 0
+          ? transport::kMinMtu
+          : std::min(mtu_, kMaxAppendedSize);
   HeaderBytes* bytes = nullptr;
   if (burst->datagrams.empty() ||
       burst->datagrams.back().payload.size() + kHeaderSize > max_appended_size) {

@@ -60,6 +60,18 @@ void share_route(ControlRoute& route, transport::PacketHeader& header, Picosecon
   header.label = route.label;
 }
 
+// Sends the query or probe `header` on one of its planes, and asks for a single reply.
+void remove_copies(transport::PacketHeader& header) {
+  using transport::HeaderFlags;
+  header.plane_mask =
+      PlaneMask{1} << transport::find_next_plane(
+          header.plane_mask, backend::draw_secret<std::uint32_t>() % backend::kMaxUdpPlaneCount);
+  header.flags |= HeaderFlags::kHasLowPriority;
+  if (header.kind == transport::PacketKind::kProbe) {
+    header.flags &= static_cast<std::uint8_t>(~HeaderFlags::kRequestsCopies);
+  }
+}
+
 }  // namespace
 
 Driver::Driver(const backend::Options& options)
@@ -77,6 +89,7 @@ Driver::Driver(const backend::Options& options)
       port_checker_(sockets_, peers_),
       silence_monitor_(peers_, endpoint_, port_checker_, options.timeout),
       close_handshake_(sockets_, peers_, endpoint_, port_checker_, options.timeout),
+      max_answer_age_(options.timeout / 2),
       wall_time_(std::chrono::steady_clock::now()),
       clock_(wall_time_, kDefaultNetwork.max_scheduling_delay) {}
 
@@ -189,6 +202,8 @@ void Driver::handle_deferred_queries(std::size_t count) {
     query.lagging_planes &= receiver_.find_lagging_planes(query.arrival_time);
     if (query.lagging_planes == 0) {
       handle_packet(query.packet, {});
+      flow_control_.record_query(query.packet.header, query.packet.member.plane, clock_.get_time(),
+                                 wall_time_);
     } else {
       deferred_queries_.push_back(query);
     }
@@ -264,13 +279,14 @@ void Driver::handle_notice(NicId source, const ReceivedDatagram& datagram) {
                          notice.value);
   } else if (notice.kind == DatagramKind::kMtuProbeReply) {
     const Picoseconds now = clock_.get_time();
+    WindowLimiter& limiter = flow_control_.get_window_limiter();
     if (notice.value == 0 && notice.number == peer.mtu_probe_series.round_number) {
-      flow_control_.get_window_limiter().record_probe_round_trip(
-          source, now - peer.path_mtus[notice.plane].round_send_time, now);
+      limiter.record_probe_round_trip(source, now - peer.path_mtus[notice.plane].round_send_time,
+                                      now);
     }
     path_mtu_.handle_probe_reply(
         peer, notice.plane, notice, now,
-        flow_control_.get_window_limiter().may_have_full_queue(source, now));
+        limiter.may_have_full_queue(source, now) || limiter.is_losing_to_other_senders(source));
   } else if (notice.kind == DatagramKind::kFinalAck) {
     ReceivedDatagram packet = datagram;
     packet.bytes = datagram.bytes.last(kDatagramHeaderSize);
@@ -385,7 +401,8 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
     }
     flow_control_.record_data(header, member.plane, kDatagramHeaderSize + payload.size());
   } else if (header.kind == transport::PacketKind::kAck && header.ack.arrived != 0) {
-    flow_control_.get_window_limiter().record_acknowledgement(header.source);
+    flow_control_.get_window_limiter().record_acknowledgement(
+        header.source, transport::count_bits(header.ack.arrived));
   } else if (header.kind == transport::PacketKind::kProbeReply) {
     flow_control_.get_window_limiter().record_probe_round_trip(
         header.source, header.probe.compute_rtt(clock_.get_time()), clock_.get_time());
@@ -439,7 +456,7 @@ void Driver::add_stripe(transport::Stripe& stripe) {
   const Picoseconds now = clock_.get_time();
   transport::PacketHeader& header = stripe.header;
   Peer& peer = peers_.get_peer(header.destination);
-  const WindowLimiter& limiter = flow_control_.get_window_limiter();
+  WindowLimiter& limiter = flow_control_.get_window_limiter();
   if (wall_time_ >= peer.route_expiry_time) {
     peer.working_routes = {};
     peer.route_expiry_time = WallTime::max();
@@ -451,6 +468,8 @@ void Driver::add_stripe(transport::Stripe& stripe) {
     const std::uint64_t retransmission_count = endpoint_.get_counters().retransmitted_packets;
     if (std::exchange(retransmission_count_, retransmission_count) != retransmission_count) {
       drain_observations();
+      limiter.record_retransmission(header.destination, transport::count_bits(header.plane_mask),
+                                    now);
       if (!limiter.may_have_full_queue(header.destination, now)) {
         path_mtu_.record_loss(peer, transport::get_payload_size(header, 0, profile_.config.mtu),
                               now);
@@ -470,7 +489,12 @@ void Driver::add_stripe(transport::Stripe& stripe) {
   if (header.kind == transport::PacketKind::kQuery ||
       header.kind == transport::PacketKind::kProbe) {
     silence_monitor_.check_connection(header.destination, now, wall_time_);
-    route_search_.check_connection(header.destination, limiter, now, wall_time_);
+    if (limiter.is_losing_to_other_senders(header.destination) &&
+        wall_time_ < peer.last_packet_time + max_answer_age_) {
+      remove_copies(header);
+    } else {
+      route_search_.check_connection(header.destination, limiter, now, wall_time_);
+    }
   }
   if (header.kind == transport::PacketKind::kQuery && !std::has_single_bit(header.plane_mask)) {
     share_route(peer.query_route, header, now);

@@ -113,6 +113,8 @@ class Driver {
   PortChecker port_checker_;
   SilenceMonitor silence_monitor_;
   CloseHandshake close_handshake_;
+  // A peer that has been silent for longer gets every copy of a query or probe.
+  WallTime::duration max_answer_age_;
   WallTime wall_time_;
   ProtocolClock clock_;
   std::deque<spray_completion> completions_;

@@ -19,11 +19,35 @@ FlowControl::FlowControl(const PlaneSockets& sockets, PeerTable& peers,
       peers_(peers),
       endpoint_(endpoint),
       keepalive_interval_(std::chrono::ceil<WallTime::duration>(config.timeout / 8)),
+      max_data_wait_(keepalive_interval_ * 8 * transport::Profile::kMaxStallTimeoutCount),
       admission_queue_(transport::HostWindow::kMaxSenderCount, kQuantumSize),
       window_limiter_(endpoint, config) {}
 
 void FlowControl::record_data(const transport::PacketHeader& header, std::uint32_t plane,
                               std::size_t size) {
+  Peer& peer = peers_.get_peer(header.source);
+  last_data_time_ = peer.last_packet_time;
+  peer.data_wait_end_time = WallTime::max();
+  record_demand(header, plane, size);
+}
+
+// Each pause restarts the sender's timeouts, so one whose data can never arrive must not get them
+// for ever.
+void FlowControl::record_query(const transport::PacketHeader& header, std::uint32_t plane,
+                               Picoseconds now, WallTime wall_time) {
+  if (wall_time > last_data_time_ + keepalive_interval_ || endpoint_.is_placed(header, 0)) {
+    return;
+  }
+  WallTime& end_time = peers_.get_peer(header.source).data_wait_end_time;
+  end_time = std::min(end_time, wall_time + max_data_wait_);
+  if (wall_time < end_time) {
+    admission_queue_.record_loss(now);
+    record_demand(header, plane, kDatagramHeaderSize);
+  }
+}
+
+void FlowControl::record_demand(const transport::PacketHeader& header, std::uint32_t plane,
+                                std::size_t size) {
   Peer& peer = peers_.get_peer(header.source);
   peer.data_priority = (header.flags & transport::HeaderFlags::kHasHighPriority) != 0
                            ? transport::Priority::kHigh

@@ -15,6 +15,10 @@ class FlowControl {
               const transport::TransportConfig& config);
 
   void record_data(const transport::PacketHeader& header, std::uint32_t plane, std::size_t size);
+  // Follows the endpoint's handling of a query. A full queue passes queries and drops data, so a
+  // sender of which only queries arrive waits for a turn too, while other senders' data arrives.
+  void record_query(const transport::PacketHeader& header, std::uint32_t plane, Picoseconds now,
+                    WallTime wall_time);
   void handle_notice(NicId source, const Notice& notice, Picoseconds now);
 
   // Whether to drop a control packet that arrived at `arrival_time`. An answer costs many times a
@@ -38,12 +42,15 @@ class FlowControl {
   [[nodiscard]] WindowLimiter& get_window_limiter() { return window_limiter_; }
 
  private:
+  void record_demand(const transport::PacketHeader& header, std::uint32_t plane, std::size_t size);
   void send_command(const FlowCommand& command);
 
   const PlaneSockets& sockets_;
   PeerTable& peers_;
   transport::Endpoint& endpoint_;
   WallTime::duration keepalive_interval_;
+  WallTime::duration max_data_wait_;
+  WallTime last_data_time_ = WallTime::min();  // Of any sender.
   AdmissionQueue admission_queue_;
   WindowLimiter window_limiter_;
   std::vector<NicId> data_sources_;  // Of this round.

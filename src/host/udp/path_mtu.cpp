@@ -32,6 +32,12 @@ constexpr std::uint32_t kMaxUnansweredSendCount = 2;
 // parts.
 constexpr std::uint32_t kConfirmingRetestCount = 3;
 
+void clear_reply_sizes(Peer& peer) {
+  for (PathMtu& path : peer.path_mtus) {
+    path.largest_reply_size = 0;
+  }
+}
+
 }  // namespace
 
 std::uint32_t PathMtuDiscovery::find_max_payload_size(Peer& peer, std::uint32_t plane,
@@ -71,6 +77,10 @@ void PathMtuDiscovery::record_loss(Peer& peer, std::uint32_t payload_size, Picos
   }
   series.probe_interval =
       std::clamp(2 * series.probe_interval, kMinProbeInterval, kMaxProbeInterval);
+  // Earlier replies, such as those to a retest, say nothing of a path that has narrowed since.
+  if (series.failed_round_count == 0 && series.round_send_count == 0) {
+    clear_reply_sizes(peer);
+  }
   series.next_probe_time = now + series.probe_interval;
   const PlaneMask planes = std::exchange(series.lossy_planes, 0);
   series.plane = planes != 0 ? transport::find_next_plane(planes, series.plane + 1)
@@ -188,11 +198,10 @@ void PathMtuDiscovery::handle_probe_reply(Peer& peer, std::uint32_t plane, const
       return;
     }
     handle_black_hole(peer, plane);
+    series.probe_interval = Picoseconds{0};
   }
   series.failed_round_count = 0;
-  for (PathMtu& plane_path : peer.path_mtus) {
-    plane_path.largest_reply_size = 0;
-  }
+  clear_reply_sizes(peer);
 }
 
 // The other planes probably share the black hole. One that does not passes its first retest.

@@ -80,6 +80,8 @@ struct Peer {
   PlaneMask data_planes = 0;
   transport::Priority data_priority = transport::Priority::kNormal;
   std::uint64_t data_size = 0;  // 0 once flow control has counted it.
+  // Until then its queries stand for data that has not arrived. See FlowControl::record_query.
+  WallTime data_wait_end_time = WallTime::max();
   PlaneRotation plane_rotation;
   RouteSet working_routes;  // To the peer, from a RouteSearch. If it is empty, all routes are used.
   WallTime route_expiry_time = WallTime::max();  // Of `working_routes`.

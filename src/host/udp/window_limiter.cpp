@@ -41,6 +41,8 @@ void WindowLimiter::record_post(NicId peer, std::uint64_t size, WallTime now) {
   Connection& connection = connections_[peer];
   if (connection.write_count++ == 0 && now >= connection.restart_time) {
     connection.start_size = 0;
+    connection.loss_backoff = {};
+    connection.pause_backoff = Picoseconds{0};
     set_state(peer, State::kStarting, start_packet_count_);
   }
   connection.start_size += size;
@@ -63,16 +65,25 @@ void WindowLimiter::record_completion(NicId peer, WallTime now) {
   }
 }
 
-void WindowLimiter::record_acknowledgement(NicId peer) {
+void WindowLimiter::record_acknowledgement(NicId peer, std::uint32_t packet_count) {
   if (peer >= connections_.size()) {
     return;
   }
   Connection& connection = connections_[peer];
   const Picoseconds probe_round_trip = std::exchange(connection.probe_round_trip, Picoseconds{0});
   connection.stall_query_interval = Picoseconds{0};
+  const bool has_new_backoff = connection.loss_backoff.record_deliveries(packet_count);
+  const Picoseconds pause_backoff = std::exchange(connection.pause_backoff, Picoseconds{0});
   if (connection.state == State::kStarting) {
     set_state(peer, State::kOpen, kNoPacketLimit);
-  } else if (probe_round_trip != Picoseconds{0}) {
+  } else if (has_new_backoff || pause_backoff != Picoseconds{0} ||
+             probe_round_trip != Picoseconds{0}) {
+    apply_limits(peer);
+  }
+}
+
+void WindowLimiter::record_retransmission(NicId peer, std::uint32_t packet_count, Picoseconds now) {
+  if (connections_[peer].loss_backoff.record_losses(packet_count, now)) {
     apply_limits(peer);
   }
 }
@@ -113,6 +124,8 @@ void WindowLimiter::handle_command(const FlowCommand& command, Picoseconds now) 
   } else {
     connection.min_query_interval = std::clamp(command.pause_time / kMaxQueriesPerPause,
                                                connection.min_query_interval, max_pause_time_ / 4);
+    connection.pause_backoff = std::min(
+        std::max(4 * connection.pause_backoff, connection.min_query_interval), max_pause_time_);
     set_state(peer, State::kPaused, 0);
     connection.pause_end_time = now + std::min(command.pause_time, max_pause_time_);
     pauses_.emplace(connection.pause_end_time, peer);
@@ -140,7 +153,9 @@ void WindowLimiter::apply_limits(NicId peer) {
   const Picoseconds pause_interval =
       connection.state == State::kOpen ? Picoseconds{0} : connection.min_query_interval;
   endpoint_.limit_flow(
-      peer, {connection.packet_limit, std::max(pause_interval, connection.stall_query_interval)});
+      peer, {connection.packet_limit,
+             std::max({pause_interval, connection.stall_query_interval, connection.pause_backoff,
+                       connection.loss_backoff.get_interval()})});
 }
 
 }  // namespace spray::udp

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "host/udp/admission_queue.hpp"
+#include "host/udp/loss_backoff.hpp"
 #include "host/udp/protocol_clock.hpp"
 #include "transport/endpoint.hpp"
 
@@ -20,8 +21,14 @@ class WindowLimiter {
   // time.
   void record_post(NicId peer, std::uint64_t size, WallTime now);
   void record_completion(NicId peer, WallTime now);
-  // `peer` has reported that data arrived. A pause would have come first.
-  void record_acknowledgement(NicId peer);
+  // `peer` has reported that `packet_count` packets arrived. A pause would have come first.
+  void record_acknowledgement(NicId peer, std::uint32_t packet_count);
+  void record_retransmission(NicId peer, std::uint32_t packet_count, Picoseconds now);
+  // Whether `peer` has sent a pause that no ACK of data has followed. Other senders then fill the
+  // queue before it, in which every further control packet displaces data.
+  [[nodiscard]] bool is_losing_to_other_senders(NicId peer) const {
+    return peer < connections_.size() && connections_[peer].pause_backoff != Picoseconds{0};
+  }
   // A probe has returned from `peer`. Until data is acknowledged, no query precedes `round_trip`,
   // or a multiple that grows with the stall.
   void record_probe_round_trip(NicId peer, Picoseconds round_trip, Picoseconds now);
@@ -48,6 +55,9 @@ class WindowLimiter {
     std::uint32_t packet_limit = UINT32_MAX;
     Picoseconds probe_round_trip{0};      // The latest since the last ACK of data.
     Picoseconds stall_query_interval{0};  // From that round trip.
+    LossBackoff loss_backoff;
+    Picoseconds pause_backoff{
+        0};  // A query interval that grows with each pause until data arrives.
     Picoseconds pause_end_time{0};
     Picoseconds min_query_interval{0};  // From the longest pause of its latest writes.
     std::uint64_t start_size = 0;       // Bytes posted since it last started small.
