@@ -94,6 +94,20 @@ TEST(EstimateTest, WideLossesRaiseTheMemoryEstimate) {
             link_size * 3);
 }
 
+TEST(EstimateTest, DeadLinksCountForEachNicThatLearnsOfThem) {
+  for (const auto& [link_count, peak_mebibytes] : {std::pair(80, 482), std::pair(2600, 1052)}) {
+    const Model model(parse_scenario(R"(
+      fabric = { hosts = 256, nics_per_leaf = 256 }
+      hardware = { preset = "typical" }
+      output = { writes = false }
+      traffic = [{ pattern = "all-to-all", size = "128KiB" }]
+      fault = [{ target = "fabric-link", kind = "down", count = )" +
+                                     std::to_string(link_count) + " }]"));
+    EXPECT_NEAR(static_cast<double>(estimate_memory_size(model, /*thread_count=*/1) >> 20),
+                peak_mebibytes, 0.2 * peak_mebibytes);
+  }
+}
+
 TEST(EstimateTest, ShortWritesCountAsStripes) {
   for (const auto& [size, peak_mebibytes] :
        {std::pair(8, 464), std::pair(4096, 406), std::pair(16384, 289), std::pair(65536, 240)}) {

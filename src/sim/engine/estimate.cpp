@@ -12,6 +12,7 @@
 #include "analysis/verdicts/failure_period.hpp"
 #include "scenario/block_dependencies.hpp"
 #include "scenario/limits.hpp"
+#include "transport/path/link_directory.hpp"
 
 namespace spray::engine {
 namespace {
@@ -40,6 +41,12 @@ constexpr double kMaxSplitLossRate = 0.2;
 constexpr double kEvidenceBytesPerLoss = 200.0;
 constexpr double kMaxLeafEvidenceSize = 15 << 20;
 constexpr double kMaxEvidenceSize = 60 << 20;
+// A dead fabric link: its SenderExposure and its notice for each NIC of its leaf, the records of
+// each packet that it destroys, and its entry and that of its leaf in a peer's LinkDirectory.
+constexpr double kBytesPerDeadLinkAndNic = 200.0;
+constexpr double kBytesPerDeadLinkLoss = 130.0;
+constexpr double kDirectoryBytesPerLink = 2.25;
+constexpr double kDirectoryBytesPerLeaf = 14.0;
 // For each byte of the packet logs, whose analysis follows the run.
 constexpr double kAnalysisBytesPerLoggedByte = 3.3;
 constexpr double kLogGrowthPerLossRate = 8.0;  // Each retransmission is a stripe of its own.
@@ -238,6 +245,35 @@ double estimate_evidence_size(const Model& model, std::uint32_t leaf) {
                    kMaxEvidenceSize / model.topology.get_leaf_count()});
 }
 
+// A connection sends about one stripe before it learns the dead links of its two leaves.
+double estimate_dead_link_size(const Model& model, std::uint32_t leaf) {
+  const FabricConfig& config = model.scenario.fabric;
+  const std::span<const NicId> nics = model.topology.get_leaf_nics(leaf);
+  const double leaf_count = model.topology.get_leaf_count();
+  const double link_count = model.loss_rates.dead_link_count / leaf_count;
+  const double uplink_count = static_cast<double>(config.plane_count) * config.spine_count;
+  if (link_count == 0 || nics.empty()) {
+    return 0.0;
+  }
+  const workload::TrafficLoad load = model.environment.plan.compute_outgoing_load(nics);
+  const auto nic_count = static_cast<double>(nics.size());
+  const auto connection_count = static_cast<double>(load.connection_count);
+  const double live_share = std::max(1 - link_count / uplink_count, 0.0);
+  const double loss_count =
+      (1 - live_share * live_share) *
+      std::min(load.packet_count, connection_count * model.environment.profile.stripe_size);
+  const double peer_leaf_count =
+      leaf_count * (1 - std::exp(-connection_count / nic_count / leaf_count));
+  // A leaf with one dead link needs no directory entry, and a NIC needs no credits for detours.
+  const double directory_size =
+      std::min(link_count / 2, 1.0) *
+      (uplink_count + kDirectoryBytesPerLeaf * peer_leaf_count +
+       kDirectoryBytesPerLink * std::min<double>(peer_leaf_count * link_count,
+                                                 transport::LinkDirectory::kMaxRemoteLinkCount));
+  return kBytesPerDeadLinkLoss * loss_count + kBytesPerDeadLinkAndNic * link_count * nic_count +
+         directory_size * std::min(nic_count, connection_count);
+}
+
 // Of the writes that the P4 verdict keeps for a step.
 double estimate_incast_size(const Model& model, std::uint32_t leaf) {
   const workload::TrafficPlan& plan = model.environment.plan;
@@ -399,8 +435,9 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
          static_cast<std::uint64_t>(
              kBytesPerPort * port_count + estimate_incast_size(model, leaf) +
              estimate_failover_size(model, leaf) + estimate_short_stripe_size(model, leaf) +
-             estimate_evidence_size(model, leaf) + estimate_hardware_memory_size(model, leaf) +
-             estimate_throughput_size(model, leaf) + estimate_port_series_size(model, leaf) +
+             estimate_dead_link_size(model, leaf) + estimate_evidence_size(model, leaf) +
+             estimate_hardware_memory_size(model, leaf) + estimate_throughput_size(model, leaf) +
+             estimate_port_series_size(model, leaf) +
              estimate_bytes_per_packet(model, leaf) * estimate_window_packet_count(model, leaf));
 }
 

@@ -80,6 +80,7 @@ LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& top
   LossRates peaks;
   double mean_rate = 0.0;
   std::vector<double> random_rates(plane_count);
+  std::uint32_t dead_link_count = 0;
   Picoseconds previous_time{0};
   for (const auto& [time, difference, fault] : list_rate_changes(faults, topology)) {
     // Steps start at least step_period apart, and one more may straddle each end of the interval.
@@ -99,6 +100,10 @@ LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& top
         mean_rate += difference / plane_count;
         random_rates[plane] += has_random_losses(*fault) ? difference : 0.0;
       }
+    }
+    if (fault->target == FaultTarget::kFabricLink && !has_random_losses(*fault)) {
+      dead_link_count += difference > 0 ? 1 : -1;
+      peaks.dead_link_count = std::max(peaks.dead_link_count, dead_link_count);
     }
     peaks.mean = std::max(peaks.mean, mean_rate);
     peaks.unavoidable = std::max(peaks.unavoidable, std::ranges::min(random_rates));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <span>
 
 #include "base/topology.hpp"
@@ -17,6 +18,7 @@ struct LossRates {
   double weighted_step_sum = 0.0;
   double weighted_integral = 0.0;
   double unavoidable_integral = 0.0;
+  std::uint32_t dead_link_count = 0;  // Of the fabric links, at once.
 };
 
 LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& topology,
