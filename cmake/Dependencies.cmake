@@ -1,5 +1,6 @@
 # Third-party code is linked statically, so that the installed files need only the C library.
 find_package(Threads REQUIRED)
+find_program(SPRAY_PROTOC protoc REQUIRED)
 
 # Defines spray::<name> for the static archive lib<name>.a.
 function(spray_import_archive name)
@@ -18,7 +19,9 @@ function(spray_import_headers name header)
 endfunction()
 
 spray_import_archive(csv)
+spray_import_archive(protobuf-lite)
 spray_import_archive(sodium)
+spray_import_archive(z)
 spray_import_archive(zstd)
 spray_import_headers(asio asio.hpp ASIO_STANDALONE ASIO_NO_DEPRECATED)
 spray_import_headers(cli11 CLI/CLI.hpp)

@@ -5,6 +5,7 @@ target_link_libraries(
   spray
   PRIVATE spray::cli11
           spray_aicb
+          spray_chakra
           spray_cluster
           spray_engine
           spray_forecast

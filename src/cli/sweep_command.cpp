@@ -12,6 +12,7 @@
 #include "cli/sweep_plan.hpp"
 #include "cluster/sweep/page.hpp"
 #include "cluster/sweep/table.hpp"
+#include "scenario/graph/graph.hpp"
 #include "scenario/parser.hpp"
 #include "scenario/warnings.hpp"
 #include "store/names.hpp"
@@ -23,6 +24,9 @@ std::uint64_t compute_list_checksum(const Scenario& scenario) {
   std::uint64_t checksum = 0;
   for (const TrafficBlock& block : scenario.traffic) {
     checksum = hash_values(checksum, block.listed_writes.size(), block.trigger_count);
+    if (block.pattern == TrafficPattern::kGraph) {
+      checksum = hash_values(checksum, block.graph->compute_hash());
+    }
     for (const ListedWrite& write : block.listed_writes) {
       checksum = hash_values(checksum, write.source, write.destination, write.size,
                              write.start.count(), write.start_trigger, write.required_activations,

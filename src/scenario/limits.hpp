@@ -21,6 +21,7 @@ inline constexpr Picoseconds kMaxHardwareDelay = std::chrono::milliseconds{1};
 
 inline constexpr std::uint64_t kMinLinkRate = 1'000'000;
 inline constexpr std::uint64_t kMaxLinkRate = 10'000'000'000'000;
+inline constexpr std::uint64_t kMaxIntraHostRate = 1000 * kMaxLinkRate;
 inline constexpr std::uint32_t kMaxBufferSize = 1 << 30;
 inline constexpr std::uint32_t kMaxNicsPerHost = 1024;
 inline constexpr std::uint32_t kMaxRepeatCount = 1'000'000;  // Of steps, writes and rounds.
@@ -37,6 +38,7 @@ inline constexpr std::size_t kMaxListFileSize = std::size_t{2} << 30;
 inline constexpr std::size_t kMaxListRowSize = std::size_t{256} << 10;
 inline constexpr std::size_t kMaxListRowCount = 50'000'000;
 inline constexpr std::uint32_t kMaxChannelCount = 64;
+inline constexpr std::uint64_t kMaxCollectiveSize = std::uint64_t{16} << 40;
 inline constexpr double kMaxStragglerFactor = 1000.0;
 inline constexpr std::size_t kMaxGraphFileSize = std::size_t{4} << 30;
 // With every repetition counted: of one program, and of all distinct programs of a graph.

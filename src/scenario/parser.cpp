@@ -177,7 +177,7 @@ StreamedScenario parse_root(const DocumentNode& document, const std::filesystem:
     scenario.output = parse_output(*output, topology);
   }
   scenario.traffic = parse_traffic(read_blocks(root, "traffic", kMaxTrafficBlockCount), topology,
-                                   scenario.job.step_count, directory);
+                                   scenario.job.step_count, scenario.seed, directory);
   FaultParser fault_parser(scenario, topology, streamed_duration);
   for (const ValueReader& block : read_blocks(root, "fault", kMaxFaultCount)) {
     fault_parser.add_fault(block);

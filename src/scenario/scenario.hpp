@@ -143,6 +143,7 @@ struct TrafficBlock {
   [[nodiscard]] bool is_collective() const {
     return pattern >= TrafficPattern::kAllReduce && pattern <= TrafficPattern::kReduce;
   }
+  [[nodiscard]] bool is_transposed() const { return transposed_block != kNoBlock; }
   [[nodiscard]] bool is_ring() const { return pattern == TrafficPattern::kRing || is_collective(); }
   [[nodiscard]] bool has_groups() const {
     return pattern == TrafficPattern::kAllToAll || is_ring();

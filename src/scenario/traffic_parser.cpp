@@ -8,6 +8,8 @@
 #include "base/error.hpp"
 #include "scenario/block_dependencies.hpp"
 #include "scenario/connection_matrix.hpp"
+#include "scenario/graph_block.hpp"
+#include "scenario/host_placement.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
@@ -19,10 +21,12 @@ namespace {
 using namespace std::chrono_literals;
 using enum TrafficPattern;
 
-constexpr auto kTrafficKeys = make_names(
-    "pattern", "size", "hosts", "group_size", "placement", "skew", "writes", "overlap", "rounds",
-    "start", "jitter", "senders", "receiver", "file", "format", "start_unit", "name", "after",
-    "compute", "window", "priority", "stride", "reverse", "wrap", "scope", "every");
+constexpr auto kTrafficKeys =
+    make_names("pattern", "size", "hosts", "group_size", "placement", "skew", "writes", "overlap",
+               "rounds", "start", "jitter", "senders", "receiver", "file", "format", "start_unit",
+               "name", "after", "compute", "window", "priority", "stride", "reverse", "wrap",
+               "scope", "every", "transpose", "algorithm", "channels", "root", "time_unit",
+               "ranks_per_host", "iterations", "intra_host_rate", "stragglers");
 
 HostSet parse_hosts(const TableReader& table, const FabricConfig& fabric) {
   const std::uint32_t last_host = fabric.host_count - 1;
@@ -74,7 +78,8 @@ void check_applicable_keys(const TableReader& table, const FabricConfig& fabric,
     }
   };
   const bool has_groups = block.has_groups();
-  const bool has_repetitions = pattern != kList && !block.is_collective();
+  const bool has_file = pattern == kList || pattern == kGraph;
+  const bool has_repetitions = !has_file && !block.is_collective();
   require("group_size", has_groups || block.group_size == defaults.group_size);
   require("placement", has_groups || block.placement == defaults.placement);
   require("scope", has_groups || block.scope == defaults.scope);
@@ -91,9 +96,19 @@ void check_applicable_keys(const TableReader& table, const FabricConfig& fabric,
   require("writes", has_repetitions || block.write_count == defaults.write_count);
   require("overlap", has_repetitions || !block.overlaps);
   require("hosts", pattern != kList || block.hosts.get_host_count() == fabric.host_count);
-  require("size", pattern != kList);
-  require("file", pattern == kList);
-  require("format", pattern == kList);
+  require("size", !has_file);
+  require("file", has_file);
+  require("format", has_file);
+  require("transpose", pattern == kAllToAll);
+  require("algorithm",
+          pattern == kAllReduce || pattern == kGraph || block.algorithm == defaults.algorithm);
+  require("channels", block.is_collective() || pattern == kGraph ||
+                          block.channel_count == defaults.channel_count);
+  require("root", pattern == kBroadcast || pattern == kReduce || block.root == defaults.root);
+  for (const char* key :
+       {"time_unit", "ranks_per_host", "iterations", "intra_host_rate", "stragglers"}) {
+    require(key, pattern == kGraph);
+  }
   require("start_unit", pattern == kList);
   if (block.stride != 0 && block.placement != HostPlacement::kStrided) {
     table.throw_error("stride", "applies only to placement strided");
@@ -196,6 +211,7 @@ void load_list_file(const TableReader& table, const Topology& topology,
 }
 
 TrafficBlock parse_traffic_block(const TableReader& table, const Topology& topology,
+                                 std::uint64_t placement_seed,
                                  const std::filesystem::path& directory) {
   const FabricConfig& fabric = topology.get_config();
   TrafficBlock block;
@@ -225,6 +241,9 @@ TrafficBlock parse_traffic_block(const TableReader& table, const Topology& topol
   table.read_integer("senders", block.sender_count, 1, kMaxNicCount);
   table.read_integer("receiver", block.receiver, 0, fabric.get_nic_count() - 1);
   table.read_enum("scope", block.scope);
+  table.read_enum("algorithm", block.algorithm);
+  table.read_integer("channels", block.channel_count, 1, kMaxChannelCount);
+  table.read_integer("root", block.root, 0, kMaxNicCount);
   check_applicable_keys(table, fabric, block);
   if (block.scope == TrafficScope::kPod) {
     limit_groups_to_pods(table, fabric, block);
@@ -234,9 +253,16 @@ TrafficBlock parse_traffic_block(const TableReader& table, const Topology& topol
     load_list_file(table, topology, directory, block);
     return block;
   }
-  if (block.is_collective()) {
+  if (block.pattern == kGraph) {
+    load_graph_block(table, topology, directory, block);
+    return block;
+  }
+  if (block.pattern == kBroadcast || block.pattern == kReduce ||
+      block.algorithm != CollectiveAlgorithm::kRing || block.channel_count != 1) {
+    build_collective_graph(table, fabric, placement_seed, block);
+  } else if (block.is_collective()) {
     parse_collective(table, block);
-  } else {
+  } else if (table.find_value("size") || !table.find_value("transpose")) {
     parse_size_range(table, block);
   }
   if (block.pattern == kIncast) {
@@ -248,7 +274,36 @@ TrafficBlock parse_traffic_block(const TableReader& table, const Topology& topol
   return block;
 }
 
-// Sets the predecessors of `blocks`, which were read from `tables`.
+// Gives `block` the groups and the sizes of the block that it transposes.
+void copy_transposed_keys(const TableReader& table, const TrafficBlock& original,
+                          TrafficBlock& block) {
+  const auto copy_key = [&](std::string_view key, auto TrafficBlock::*member) {
+    if (table.find_value(key) && block.*member != original.*member) {
+      table.throw_error(key, "differs from the transposed block, whose value applies");
+    }
+    block.*member = original.*member;
+  };
+  copy_key("hosts", &TrafficBlock::hosts);
+  copy_key("group_size", &TrafficBlock::group_size);
+  copy_key("placement", &TrafficBlock::placement);
+  copy_key("stride", &TrafficBlock::stride);
+  copy_key("scope", &TrafficBlock::scope);
+  copy_key("size", &TrafficBlock::min_size);
+  copy_key("size", &TrafficBlock::max_size);
+  copy_key("skew", &TrafficBlock::skew);
+  copy_key("writes", &TrafficBlock::write_count);
+  if (block.step_interval != original.step_interval) {
+    table.throw_error("transpose",
+                      fmt::format("requires the same every: {} here, and {} in that block",
+                                  block.step_interval, original.step_interval));
+  }
+  if (block.overlaps && block.write_count > kMaxOverlappingWriteCount) {
+    table.throw_error("overlap", fmt::format("more than the limit of {} overlapping writes",
+                                             kMaxOverlappingWriteCount));
+  }
+}
+
+// Sets the predecessors and the transposed blocks of `blocks`, which were read from `tables`.
 void resolve_dependencies(std::span<const TableReader> tables, std::span<TrafficBlock> blocks) {
   std::map<std::string, std::uint32_t> indexes_by_name;
   std::vector<std::string_view> names;
@@ -264,20 +319,31 @@ void resolve_dependencies(std::span<const TableReader> tables, std::span<Traffic
     }
     names.emplace_back(name);
   }
+  const auto find_block = [&](const TableReader& table, std::string_view key,
+                              std::string_view name) {
+    const auto entry = indexes_by_name.find(convert_to_lowercase(name));
+    if (entry == indexes_by_name.end()) {
+      table.throw_error(
+          key, fmt::format("no traffic block has the name {}{}", quote_text(name),
+                           names.empty()
+                               ? ""
+                               : "; the nearest is " + quote_text(find_nearest_name(name, names))));
+    }
+    return entry->second;
+  };
   for (std::uint32_t index = 0; index < blocks.size(); ++index) {
+    if (const auto name = tables[index].find_value("transpose")) {
+      const std::uint32_t original = find_block(tables[index], "transpose", name->read_text());
+      if (blocks[original].pattern != kAllToAll || tables[original].find_value("transpose")) {
+        name->throw_error("expected an all-to-all block that has no transpose itself");
+      }
+      blocks[index].transposed_block = original;
+      copy_transposed_keys(tables[index], blocks[original], blocks[index]);
+    }
     const std::optional<ValueReader> after = tables[index].find_value("after");
     std::vector<std::uint32_t>& predecessors = blocks[index].predecessors;
     for (const ValueReader& element : after ? after->read_elements() : std::vector<ValueReader>{}) {
-      const std::string_view name = element.read_text();
-      const auto entry = indexes_by_name.find(convert_to_lowercase(name));
-      if (entry == indexes_by_name.end()) {
-        tables[index].throw_error(
-            "after", fmt::format("no traffic block has the name {}{}", quote_text(name),
-                                 names.empty() ? ""
-                                               : "; the nearest is " +
-                                                     quote_text(find_nearest_name(name, names))));
-      }
-      predecessors.push_back(entry->second);
+      predecessors.push_back(find_block(tables[index], "after", element.read_text()));
     }
     std::ranges::sort(predecessors);
     predecessors.erase(std::unique(predecessors.begin(), predecessors.end()), predecessors.end());
@@ -303,6 +369,9 @@ void check_dependencies(std::span<const TableReader> tables, std::span<const Tra
     const std::vector<ListedWrite>& rows = blocks[index].listed_writes;
     delay += blocks[index].jitter + blocks[index].compute.max +
              (rows.empty() ? 0ns : std::ranges::max(rows, {}, &ListedWrite::start).start);
+    if (blocks[index].pattern == kGraph) {
+      delay += bound_graph_time(blocks[index]);
+    }
     if (delay > kMaxRunTime) {
       tables[index].throw_error(
           "after", fmt::format("the delays of this dependency chain exceed the limit of {}",
@@ -323,13 +392,14 @@ void check_dependencies(std::span<const TableReader> tables, std::span<const Tra
 
 std::vector<TrafficBlock> parse_traffic(std::span<const ValueReader> values,
                                         const Topology& topology, std::uint32_t step_count,
+                                        std::uint64_t seed,
                                         const std::filesystem::path& directory) {
   std::vector<TableReader> tables;
   std::vector<TrafficBlock> blocks;
   std::size_t nic_count = 0;
   for (const ValueReader& value : values) {
-    blocks.push_back(
-        parse_traffic_block(tables.emplace_back(value, kTrafficKeys), topology, directory));
+    blocks.push_back(parse_traffic_block(tables.emplace_back(value, kTrafficKeys), topology,
+                                         compute_placement_seed(seed, blocks.size()), directory));
     nic_count +=
         std::size_t{blocks.back().hosts.get_host_count()} * topology.get_config().nics_per_host;
     if (nic_count > kMaxBlockNicCount) {

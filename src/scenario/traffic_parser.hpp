@@ -13,6 +13,6 @@ namespace spray {
 // Reads the [[traffic]] tables. A list file's relative path starts at `directory`.
 std::vector<TrafficBlock> parse_traffic(std::span<const ValueReader> values,
                                         const Topology& topology, std::uint32_t step_count,
-                                        const std::filesystem::path& directory);
+                                        std::uint64_t seed, const std::filesystem::path& directory);
 
 }  // namespace spray

@@ -8,6 +8,7 @@
 #include "base/files.hpp"
 #include "scenario/connection_matrix.hpp"
 #include "scenario/fault_keys.hpp"
+#include "scenario/graph/graph_file.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/names.hpp"
 #include "scenario/quantity.hpp"
@@ -16,13 +17,6 @@
 
 namespace spray {
 namespace {
-
-// Requires a `text` with no control character.
-std::string quote_toml_string(std::string_view text) {
-  std::ostringstream stream;
-  stream << std::quoted(text);
-  return stream.str();
-}
 
 class TomlWriter {
  public:
@@ -61,8 +55,18 @@ class TomlWriter {
   std::string text_{kResolvedScenarioHeading};
 };
 
-std::string format_list_file_name(std::size_t block_index, bool has_triggers) {
-  return fmt::format("traffic-{}.{}", block_index, has_triggers ? "cm" : "csv");
+constexpr auto kTrafficFileExtensions = make_names("csv", "cm", "graph");
+
+std::string format_traffic_file_name(std::size_t block_index, std::string_view extension) {
+  return fmt::format("traffic-{}.{}", block_index, extension);
+}
+
+std::string format_traffic_file_name(const Scenario& scenario, std::size_t block_index) {
+  const TrafficBlock& block = scenario.traffic[block_index];
+  const std::size_t list_format = block.trigger_count == 0 ? 0 : 1;
+  return format_traffic_file_name(
+      block_index,
+      kTrafficFileExtensions.at(block.pattern == TrafficPattern::kGraph ? 2 : list_format));
 }
 
 void write_fabric(TomlWriter& writer, const FabricConfig& fabric) {
@@ -184,11 +188,38 @@ void write_generated_pattern(TomlWriter& writer, const TrafficBlock& block) {
   }
 }
 
+void write_graph_keys(TomlWriter& writer, const TrafficBlock& block) {
+  writer.write_string("format", "spray");
+  writer.write_string("hosts", block.hosts.format_ranges());
+  writer.write_literal("ranks_per_host", block.ranks_per_host);
+  writer.write_literal("iterations", block.iteration_count);
+  writer.write_string("intra_host_rate", block.intra_host_rate == 0
+                                             ? "unlimited"
+                                             : format_rate(block.intra_host_rate));
+  std::vector<std::string> tables;
+  for (const Straggler& straggler : block.stragglers) {
+    tables.push_back(fmt::format("{{host = {}, factor = {}}}", straggler.host, straggler.factor));
+  }
+  writer.write_literal("stragglers", fmt::format("[{}]", fmt::join(tables, ", ")));
+}
+
 // Omits the defaults, so that the text, which identifies a stored run, equals that of the releases
 // without these keys.
 void write_optional_keys(TomlWriter& writer, const Scenario& scenario, const TrafficBlock& block) {
   if (block.scope != TrafficScope::kFabric) {
     writer.write_enum("scope", block.scope);
+  }
+  if (block.is_transposed()) {
+    writer.write_string("transpose", scenario.traffic[block.transposed_block].name);
+  }
+  if (block.algorithm != CollectiveAlgorithm::kRing) {
+    writer.write_enum("algorithm", block.algorithm);
+  }
+  if (block.channel_count != 1) {
+    writer.write_literal("channels", block.channel_count);
+  }
+  if (block.root != 0) {
+    writer.write_literal("root", block.root);
   }
   if (block.stride != 0) {
     writer.write_literal("stride", block.stride);
@@ -229,11 +260,14 @@ void write_traffic(TomlWriter& writer, const Scenario& scenario, std::size_t blo
   }
   writer.write_enum("pattern", block.pattern);
   if (block.pattern == TrafficPattern::kList) {
-    writer.write_string("file", format_list_file_name(block_index, block.trigger_count != 0));
+    writer.write_string("file", format_traffic_file_name(scenario, block_index));
     writer.write_string("format", block.trigger_count == 0 ? "csv" : "htsim");
     if (block.trigger_count != 0) {
       writer.write_string("start_unit", "ps");
     }
+  } else if (block.pattern == TrafficPattern::kGraph) {
+    writer.write_string("file", format_traffic_file_name(scenario, block_index));
+    write_graph_keys(writer, block);
   } else {
     write_generated_pattern(writer, block);
   }
@@ -301,6 +335,12 @@ void write_output(TomlWriter& writer, const OutputConfig& output) {
 
 }  // namespace
 
+std::string quote_toml_string(std::string_view text) {
+  std::ostringstream stream;
+  stream << std::quoted(text);
+  return stream.str();
+}
+
 std::string describe_fault_kind(const Fault& fault) {
   const std::string_view name = get_enum_name(fault.get_named_kind());
   if (has_probability(fault.kind)) {
@@ -346,11 +386,14 @@ std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario) {
   for (std::size_t index = 0; index < scenario.traffic.size(); ++index) {
     const TrafficBlock& block = scenario.traffic[index];
     if (block.pattern == TrafficPattern::kList) {
-      files.push_back({format_list_file_name(index, block.trigger_count != 0),
+      files.push_back({format_traffic_file_name(scenario, index),
                        block.trigger_count == 0
                            ? format_write_list(block.listed_writes)
                            : format_connection_matrix(block.listed_writes, block.trigger_count,
                                                       scenario.fabric.get_nic_count())});
+    } else if (block.pattern == TrafficPattern::kGraph) {
+      files.push_back(
+          {format_traffic_file_name(scenario, index), graph::format_graph(*block.graph)});
     }
   }
   return files;
@@ -385,8 +428,8 @@ std::vector<std::string> list_saved_scenario_files(std::string_view text) {
     if (!line.starts_with("file = ")) {
       continue;
     }
-    for (const bool has_triggers : {false, true}) {
-      const std::string name = format_list_file_name(block_count - 1, has_triggers);
+    for (const std::string_view extension : kTrafficFileExtensions) {
+      const std::string name = format_traffic_file_name(block_count - 1, extension);
       if (line == fmt::format("file = \"{}\"", name)) {
         names.push_back(name);
       }

@@ -20,11 +20,14 @@ struct ScenarioFile {
   std::string contents;
 };
 
+// Requires a `text` with no control character.
+std::string quote_toml_string(std::string_view text);
+
 // TOML with every key filled in, which parses back to `scenario`. List traffic refers to the files
 // that format_scenario_files returns.
 std::string format_scenario(const Scenario& scenario);
 
-// "scenario.toml", then one file for each list traffic block. They belong in one directory.
+// "scenario.toml", then one file for each list or graph block. They belong in one directory.
 std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario);
 
 // Writes `files` to disk, in the existing `directory`. Throws std::system_error.

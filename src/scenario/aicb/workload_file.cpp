@@ -17,7 +17,6 @@ namespace {
 
 constexpr std::size_t kMaxLineSize = 4096;
 constexpr std::size_t kLayerFieldCount = 12;
-constexpr std::uint64_t kMaxCollectiveSize = std::uint64_t{1} << 50;
 constexpr auto kPolicyNames = make_names("hybrid_transformer_fwd_in_bckwd", "hybrid_transformer");
 constexpr auto kOperationNames =
     make_names("none", "allreduce", "allgather", "reducescatter", "alltoall", "broadcast");

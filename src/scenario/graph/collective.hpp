@@ -31,6 +31,9 @@ struct Collective {
   CollectiveKind kind = CollectiveKind::kMessage;
   CollectiveAlgorithm algorithm = CollectiveAlgorithm::kRing;
 
+  [[nodiscard]] bool has_root() const {
+    return kind >= CollectiveKind::kBroadcast && kind <= CollectiveKind::kScatter;
+  }
   [[nodiscard]] std::uint64_t compute_hash(std::uint64_t seed) const {
     return hash_values(seed, size, root, channel_count, kind, algorithm);
   }

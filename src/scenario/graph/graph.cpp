@@ -28,6 +28,20 @@ std::uint32_t Graph::count_members_per_host(std::uint32_t communicator,
   return is_even ? count : 1;
 }
 
+std::uint64_t Graph::compute_hash() const {
+  std::uint64_t hash = get_rank_count();
+  for (const Program& program : programs_) {
+    hash = hash_values(hash, program.compute_hash());
+  }
+  for (const std::uint32_t index : program_indexes_) {
+    hash = hash_values(hash, index);
+  }
+  for (const Binding& binding : bindings_) {
+    hash = hash_values(hash, binding.communicator, binding.member);
+  }
+  return hash;
+}
+
 void Graph::set_algorithm(CollectiveAlgorithm algorithm, std::uint32_t channel_count) {
   for (Program& program : programs_) {
     program.set_algorithm(algorithm, channel_count);

@@ -188,7 +188,8 @@ void Program::set_algorithm(CollectiveAlgorithm algorithm, std::uint32_t channel
 std::uint64_t Program::compute_hash() const {
   std::uint64_t hash = hash_distances(node_count_, distances_);
   for (const StoredNode& node : stored_nodes_) {
-    hash = hash_operation(hash, node.operation);
+    hash = hash_values(hash_operation(hash, node.operation), node.successors_begin,
+                       sections_[node.section].repeat_count);
   }
   return hash;
 }

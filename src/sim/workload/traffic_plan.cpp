@@ -8,18 +8,13 @@
 #include "base/error.hpp"
 #include "base/hash.hpp"
 #include "scenario/block_dependencies.hpp"
+#include "scenario/host_placement.hpp"
 #include "sim/workload/address.hpp"
 
 namespace spray::workload {
 namespace {
 
-enum class DrawPurpose : std::uint32_t {
-  kPeers = 0x7261'0001,
-  kSizes,
-  kJitter,
-  kCompute,
-  kPostInterval
-};
+enum class DrawPurpose : std::uint32_t { kSizes = 0x7261'0002, kJitter, kCompute, kPostInterval };
 
 std::uint32_t add_write_count(std::uint32_t begin, std::uint64_t edge_count,
                               std::uint64_t writes_per_edge, NicId nic) {
@@ -60,8 +55,10 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
     has_block_progress_ = has_block_progress_ || block.window != 0 || !block.predecessors.empty();
     has_omitted_blocks_ = has_omitted_blocks_ || block.step_interval != 1;
     const std::uint64_t seed = hash_values(scenario.seed, blocks_.size());
-    PeerLayout layout(block, topology, hash_values(seed, DrawPurpose::kPeers));
-    WriteSizes sizes(block, layout, hash_values(seed, DrawPurpose::kSizes));
+    const std::size_t drawing_block =
+        block.is_transposed() ? block.transposed_block : blocks_.size();
+    PeerLayout layout(block, topology, compute_placement_seed(scenario.seed, drawing_block));
+    WriteSizes sizes(block, layout, hash_values(scenario.seed, drawing_block, DrawPurpose::kSizes));
     // A product past the limit saturates, and index_segments refuses it.
     const std::uint64_t writes_per_edge = std::min<std::uint64_t>(
         std::uint64_t{block.write_count} * block.round_count, kMaxWritesPerNic + 1);

@@ -7,6 +7,7 @@
 
 #include "base/hash.hpp"
 #include "base/portable_math.hpp"
+#include "scenario/graph/collective_algorithms.hpp"
 
 namespace spray::workload {
 namespace {
@@ -44,6 +45,7 @@ std::uint32_t permute_index(std::uint32_t index, std::uint32_t count, std::uint6
 
 WriteSizes::WriteSizes(const TrafficBlock& block, const PeerLayout& layout, std::uint64_t seed)
     : is_collective_(block.is_collective()),
+      is_transposed_(block.is_transposed()),
       seed_(seed),
       min_size_(block.min_size),
       max_size_(block.max_size) {
@@ -61,26 +63,31 @@ WriteSizes::WriteSizes(const TrafficBlock& block, const PeerLayout& layout, std:
 std::uint64_t WriteSizes::draw_size(std::uint64_t step, const PeerLayout& layout,
                                     const PeerEdge& edge, std::uint32_t ordinal) const {
   if (is_collective_) {
-    // A NIC forwards the chunk that it received in the previous round.
     const HostGroup group = layout.get_group(edge.position);
-    const std::uint32_t chunk =
-        (edge.position - group.begin + 2 * group.size - ordinal) % group.size;
-    return min_size_ / group.size + (chunk < min_size_ % group.size ? 1 : 0);
+    return RingSchedule::get_chunk_size(min_size_, group.size, edge.position - group.begin,
+                                        ordinal);
   }
   if (is_fixed()) {
     return min_size_;
   }
   auto size = static_cast<double>(min_size_);
   if (min_size_ != max_size_) {
-    const std::uint64_t draw = hash_values(seed_, step, edge.source, edge.destination, ordinal);
+    const std::uint64_t draw =
+        is_transposed_ ? hash_values(seed_, step, edge.destination, edge.source, ordinal)
+                       : hash_values(seed_, step, edge.source, edge.destination, ordinal);
     size *= compute_exp(log_ratio_ * convert_to_unit_interval(draw));
   }
   if (!full_group_weights_.empty()) {
     const HostGroup group = layout.get_group(edge.position);
     const std::vector<double>& weights =
         group.size == full_group_weights_.size() ? full_group_weights_ : last_group_weights_;
-    size *= weights[permute_index(edge.position - group.begin, group.size,
-                                  hash_values(seed_, step, group.begin))];
+    // Edge k of an all-to-all goes from rank r to rank r + 1 + k.
+    const std::uint32_t destination = edge.position - group.begin;
+    const std::uint32_t weighted_rank =
+        is_transposed_ ? (destination + group.size - 1 - edge.outgoing_index) % group.size
+                       : destination;
+    size *=
+        weights[permute_index(weighted_rank, group.size, hash_values(seed_, step, group.begin))];
   }
   return std::min(static_cast<std::uint64_t>(std::llround(size)), transport::kMaxWriteSize);
 }

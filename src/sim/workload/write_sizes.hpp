@@ -29,6 +29,7 @@ class WriteSizes {
   }
 
   bool is_collective_;
+  bool is_transposed_;  // Each write has the size that is drawn for the opposite direction.
   std::uint64_t seed_;
   std::uint64_t min_size_;
   std::uint64_t max_size_;

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "scenario/trace/trace.hpp"
+
+namespace spray::chakra {
+
+inline constexpr double kDefaultFlops = 4e14;
+
+struct ReadOptions {
+  std::filesystem::path group_path;                // Empty: "PREFIX.json", if it exists.
+  std::optional<std::uint32_t> bytes_per_element;  // Multiplies each comm_size.
+  std::optional<double> flops;  // Gives a duration to the nodes that have only num_ops.
+  // The trace is one rank's file, which this many ranks run, with every group as all of them.
+  std::optional<std::uint32_t> replica_count;
+};
+
+// Reads the files "`prefix`.RANK.et", as find_trace_files finds them. Throws InputError.
+trace::Trace read_trace(const std::filesystem::path& prefix, const ReadOptions& options);
+
+}  // namespace spray::chakra
