@@ -51,7 +51,11 @@ void add_block_variants(const TrafficBlock& original, std::size_t index, Variant
   add_variant([](TrafficBlock& block) { block.write_count = (block.write_count + 1) / 2; });
   add_variant(
       [](TrafficBlock& block) { block.min_size = block.max_size = (block.max_size + 1) / 2; });
-  if (original.pattern == TrafficPattern::kIncast) {
+  if (original.has_graph()) {
+    add_variant([](TrafficBlock& block) { block.iteration_count = 1; });
+    add_variant([](TrafficBlock& block) { block.intra_host_rate = 0; });
+    add_variant([](TrafficBlock& block) { block.stragglers.clear(); });
+  } else if (original.pattern == TrafficPattern::kIncast) {
     add_variant([](TrafficBlock& block) { block.sender_count = (block.sender_count + 1) / 2; });
   } else if (original.pattern != TrafficPattern::kList) {
     if (const std::vector<std::uint32_t> hosts = original.hosts.list_hosts(); hosts.size() > 2) {

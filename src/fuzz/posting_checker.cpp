@@ -60,9 +60,14 @@ void check_block_start(const Scenario& scenario, Picoseconds step_start, const W
   const Picoseconds max_wait =
       block.jitter + block.compute.max +
       static_cast<std::int64_t>(rows.outgoing.size()) * scenario.hardware.post_interval.max;
-  require_row(
-      has_pause || block.pattern == TrafficPattern::kList || wait - kRowResolution <= max_wait, row,
-      "a block started late");
+  // The rows do not show when a graph starts or ends.
+  const bool has_graph =
+      block.has_graph() || std::ranges::any_of(block.predecessors, [&](std::uint32_t index) {
+        return scenario.traffic[index].has_graph();
+      });
+  require_row(has_pause || has_graph || block.pattern == TrafficPattern::kList ||
+                  wait - kRowResolution <= max_wait,
+              row, "a block started late");
 }
 
 void check_nic(const Scenario& scenario, Picoseconds step_start, const NicRows& rows) {
@@ -121,7 +126,7 @@ void check_ideal_times(const Scenario& scenario, const metrics::ResultChunk& chu
   for (const auto& [traffic_block, writes] : chunk.totals.blocks) {
     step.merge(writes);
   }
-  if (step.get_ok_count() != step.get_write_count() || step.get_ok_count() == 0) {
+  if (step.get_ok_count() != step.get_write_count() || step.slowest_time == metrics::kUnset) {
     return;
   }
   require_bound(step.slowest_time, (is_exact ? chunk.ideal : chunk.fault_free_ideal).duration,

@@ -65,6 +65,13 @@ Picoseconds compute_run_time_limit(const Scenario& scenario) {
   for (const TrafficBlock& block : scenario.traffic) {
     const std::int64_t window_chain_length =
         block.window == 0 ? 0 : block.hosts.get_host_count() * block.write_count;
+    if (block.has_graph()) {
+      // Each node and each round of a collective can wait for the one before it.
+      const std::int64_t rank_count = block.graph->get_rank_count();
+      for (const graph::Program& program : block.graph->get_programs()) {
+        step_limit += program.get_node_count() * rank_count * block.iteration_count * chain_link;
+      }
+    }
     step_limit +=
         block.compute.max +
         (window_chain_length + (block.is_collective() ? block.round_count : 0)) * chain_link;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
+#include "fuzz/graph_checker.hpp"
 #include "fuzz/posting_checker.hpp"
 #include "fuzz/run_limits.hpp"
 #include "scenario/quantity.hpp"
@@ -77,6 +78,8 @@ RunRecord record_run(const Scenario& scenario) {
     step.merge(std::move(chunk));
     if (step.leaf_count == model.topology.get_leaf_count()) {
       check_ideal_times(scenario, step);
+      std::ranges::sort(step.rows, {}, &metrics::LeafRows::leaf);
+      check_graph_records(model, step);
       record.step_start_times.push_back(step.start_time);
       step = {};
     }

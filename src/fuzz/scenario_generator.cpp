@@ -6,6 +6,7 @@
 #include "base/topology.hpp"
 #include "fuzz/contention_generator.hpp"
 #include "fuzz/fault_generator.hpp"
+#include "fuzz/graph_generator.hpp"
 #include "fuzz/hardware_generator.hpp"
 #include "fuzz/posting_generator.hpp"
 #include "fuzz/random_stream.hpp"
@@ -258,7 +259,7 @@ Scenario generate_basic_scenario(std::uint64_t seed) {
   scenario.transport = generate_transport(random);
   scenario.fabric = generate_fabric(random, scenario.transport.mtu);
   apply_extremes(random, scenario);
-  if (seed >= kFirstTieredSeed) {
+  if (seed >= kFirstTieredSeed && (seed < kFirstGraphSeed || seed % 2 != 0)) {
     generate_tiers(random, scenario.fabric);
   }
   // The shortest timeouts expire while packets are in flight, so connections are reopened under
@@ -287,6 +288,9 @@ Scenario generate_scenario(std::uint64_t seed) {
   generate_hardware(scenario);
   generate_contention(scenario);
   generate_posting_keys(scenario);
+  if (seed >= kFirstGraphSeed) {
+    generate_graphs(scenario);
+  }
   return scenario;
 }
 

@@ -8,6 +8,8 @@ namespace spray::fuzz {
 
 // From this seed on, scenarios have uplinks of their own rate, and most have several pods.
 inline constexpr std::uint64_t kFirstTieredSeed = 1'000'000'000'000;
+// From this seed on, scenarios have graphs, and only those of odd seeds have the above.
+inline constexpr std::uint64_t kFirstGraphSeed = 2'000'000'000'000;
 
 // A small valid scenario, a pure function of `seed`: up to 144 NICs, a few thousand data packets,
 // any topology, hardware, policy and traffic pattern, and up to 6 faults of any kind. Its writes

@@ -26,7 +26,8 @@ BlockTime compute_block_time(const RunResults& results, std::uint32_t block_inde
     return time;
   }
   time.ideal_duration = time.ideal.end_time - time.ideal.start_time;
-  if (time.duration != kNever && time.duration != metrics::kUnset) {
+  if (time.duration != kNever && time.duration != metrics::kUnset &&
+      time.ideal_duration.count() != 0) {
     time.slowdown = static_cast<double>(time.duration.count()) /
                     static_cast<double>(time.ideal_duration.count());
   }

@@ -25,6 +25,7 @@ struct PathPart {
 constexpr std::array kPathParts{
     PathPart{"start_delay_ns", "start and jitter", &PathTimes::start_delay},
     PathPart{"compute_ns", "compute", &PathTimes::compute},
+    PathPart{"intra_host_ns", "inside hosts", &PathTimes::intra_host},
     PathPart{"posting_ns", "post interval", &PathTimes::posting},
     PathPart{"wire_ns", "bytes on the wire", &PathTimes::wire},
     PathPart{"latency_ns", "path latency", &PathTimes::latency},
@@ -117,7 +118,13 @@ std::string format_critical_path(const RunSummary& summary) {
     return fmt::format("No critical path: a step has more than the limit of {} awaited writes.\n\n",
                        format_count(metrics::kMaxChainRecordCount));
   }
-  if (path.blocks.empty()) {
+  if (!summary.plan.records_nodes()) {
+    return fmt::format(
+        "No critical path: a step has more than the limit of {} nodes and transfers inside "
+        "hosts.\n\n",
+        format_count(workload::kMaxGraphRecordCount));
+  }
+  if (path.blocks.empty() || step.slowest_time.count() == 0) {
     return {};
   }
   constexpr std::string_view kRow = "{:>5}  {:>13}  {}\n";

@@ -123,10 +123,11 @@ metrics::Histogram compute_departure_times(const metrics::FaultTotals& fault) {
 std::optional<BlockBandwidth> compute_bandwidth(const Scenario& scenario, const RunResults& results,
                                                 std::uint32_t block_index) {
   const metrics::WriteTotals& writes = results.totals.blocks.get_value(block_index);
-  if (writes.get_ok_count() == 0 || writes.get_ok_count() != writes.get_write_count()) {
+  const TrafficBlock& block = scenario.traffic[block_index];
+  if (writes.get_ok_count() == 0 || writes.get_ok_count() != writes.get_write_count() ||
+      block.pattern == TrafficPattern::kGraph) {
     return std::nullopt;
   }
-  const TrafficBlock& block = scenario.traffic[block_index];
   const std::chrono::duration<double> duration = results.transfer_durations.at(block_index);
   const Collective collective = classify_block(block);
   const double bus_bandwidth = compute_rank_payload(block, results, block_index) / duration.count();

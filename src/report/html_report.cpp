@@ -10,6 +10,7 @@
 #include "report/block_times.hpp"
 #include "report/critical_path_output.hpp"
 #include "report/derived_metrics.hpp"
+#include "report/iteration_output.hpp"
 #include "report/link_groups.hpp"
 #include "report/link_output.hpp"
 #include "report/summary_json.hpp"
@@ -256,6 +257,7 @@ std::string format_html_report(const RunSummary& summary) {
   data["steps"] = make_steps(summary.results);
   data["step_details"] = make_step_details(summary);
   data["critical_path"] = make_critical_path_page_data(summary);
+  data["jobs"] = make_job_page_data(summary);
   data["traffic"] = make_traffic(summary);
   data["faults"] = make_faults(summary);
   data["maps"] = make_maps(summary);

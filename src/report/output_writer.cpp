@@ -13,7 +13,9 @@
 #include "analysis/verdicts/step_verdicts.hpp"
 #include "base/machine.hpp"
 #include "report/html_report.hpp"
+#include "report/iteration_output.hpp"
 #include "report/link_output.hpp"
+#include "report/node_rows.hpp"
 #include "report/result_table.hpp"
 #include "report/summary_json.hpp"
 #include "report/suspect_output.hpp"
@@ -63,6 +65,9 @@ struct OutputWriter::Implementation {
     if (scenario->output.write_share != 0.0) {
       row_files.push_back(
           &writes_file.emplace(*directory, store::kWritesName, metrics::kWritesHeader));
+      if (scenario->has_graph_pattern()) {
+        row_files.push_back(&nodes_file.emplace(*directory, store::kNodesName, kNodesHeader));
+      }
     }
     directory->save_record();
     for (RowFile* file : row_files) {
@@ -106,6 +111,11 @@ struct OutputWriter::Implementation {
       throughput_file.append_rows(rows.throughput_rows);
       open_rows += rows.open_throughput_rows;
       append_write_rows(rows, row_count);
+      if (nodes_file && has_node_rows(plan, chunk.step)) {
+        for (const metrics::RankRecord& record : rows.ranks) {
+          nodes_file->append_rows(format_node_rows(plan, chunk.step, record));
+        }
+      }
     }
     for (const RowFile* file : row_files) {
       file->check_size();
@@ -155,6 +165,7 @@ struct OutputWriter::Implementation {
   double row_share;
   RowFile throughput_file;
   std::optional<RowFile> writes_file;
+  std::optional<RowFile> nodes_file;
   std::vector<RowFile*> row_files{&throughput_file};
   RunResults results;
   metrics::KeyedTable<std::uint32_t, metrics::ResultChunk> pending_chunks;  // By step.
@@ -246,6 +257,9 @@ void OutputWriter::write_summary_files(RunStatus status, const RunCost& cost,
   }
   RunSummary summary{*state.scenario, state.topology, state.plan, state.results,
                      status,          cost,           control,    suspects};
+  if (state.scenario->has_graph_pattern()) {
+    files.push_back({store::kIterationsName, format_iterations_csv(summary)});
+  }
   files.push_back({store::kReportName, format_html_report(summary)});
 
   const std::uint64_t scenario_checksum = store::compute_scenario_checksum(*state.scenario);

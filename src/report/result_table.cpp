@@ -7,6 +7,7 @@
 #include "report/block_times.hpp"
 #include "report/critical_path_output.hpp"
 #include "report/derived_metrics.hpp"
+#include "report/iteration_output.hpp"
 #include "report/promises.hpp"
 #include "report/suspect_output.hpp"
 #include "scenario/writer.hpp"
@@ -134,7 +135,7 @@ std::string format_result_table(const RunSummary& summary) {
     return "No step finished.\n";
   }
   std::string text = format_steps(results.steps);
-  text += format_block_table(summary) + format_critical_path(summary);
+  text += format_block_table(summary) + format_job_table(summary) + format_critical_path(summary);
   if (!summary.scenario.faults.empty()) {
     text += format_faults(summary.scenario.faults, results);
   }

@@ -1,11 +1,16 @@
 #include "report/run_results.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+
+#include "base/error.hpp"
 
 namespace spray::report {
 
 std::optional<double> StepResult::get_slowdown() const {
-  if (failed_write_count != 0 || slowest_time == metrics::kUnset || ideal.duration == kNever) {
+  if (failed_write_count != 0 || slowest_time == metrics::kUnset || ideal.duration == kNever ||
+      ideal.duration.count() == 0) {
     return std::nullopt;
   }
   return static_cast<double>(slowest_time.count()) / static_cast<double>(ideal.duration.count());
@@ -17,7 +22,8 @@ void RunResults::add_step(metrics::ResultChunk chunk, const Scenario& scenario) 
                   .ideal = chunk.ideal,
                   .fault_free_ideal = chunk.fault_free_ideal.duration,
                   .block_slowest_times = std::vector(block_count, metrics::kUnset),
-                  .block_ideals = std::vector<metrics::BlockIdeal>(block_count)};
+                  .block_ideals = std::vector<metrics::BlockIdeal>(block_count),
+                  .graphs = std::move(chunk.graphs)};
   for (const auto& [block, ideal] : chunk.block_ideals) {
     step.block_ideals.at(block) = ideal;
   }
@@ -35,6 +41,20 @@ void RunResults::add_step(metrics::ResultChunk chunk, const Scenario& scenario) 
     step.block_slowest_times.at(block) = failed_count != 0 ? kNever : writes.slowest_time;
     step.slowest_time = std::max(step.slowest_time, writes.slowest_time);
     step.failed_write_count += failed_count;
+  }
+  for (const auto& [block, graph] : step.graphs) {
+    // Its ranks can also wait for a write that failed in another block.
+    if (const TrafficBlock& config = scenario.traffic[block];
+        graph.iterations.size() != config.iteration_count ||
+        graph.iterations.back().ended_rank_count != config.graph->get_rank_count()) {
+      if (step.failed_write_count == 0) {
+        throw RunError(
+            fmt::format("self-check failed: a rank of traffic block {} did not end step {}, but no "
+                        "write failed",
+                        block, chunk.step));
+      }
+      step.block_slowest_times.at(block) = kNever;
+    }
   }
   fault_costs.merge(compute_fault_costs(scenario, chunk, step.failed_write_count != 0));
   constexpr std::size_t kDetailedStepCount = 4;

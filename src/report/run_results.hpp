@@ -19,6 +19,7 @@ struct StepResult {
   std::vector<Picoseconds> block_slowest_times;   // By traffic block; kNever if a write failed.
   std::vector<metrics::BlockIdeal> block_ideals;  // By traffic block.
   metrics::CriticalPath critical_path{};
+  metrics::KeyedTable<std::uint32_t, metrics::GraphTotals> graphs{};  // By traffic block.
 
   // What orders and summarizes steps: kNever if a write failed, kUnset if the step had none.
   [[nodiscard]] Picoseconds get_duration() const {
@@ -30,7 +31,7 @@ struct StepResult {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(start_time, slowest_time, ideal, fault_free_ideal, failed_write_count,
-            block_slowest_times, block_ideals, critical_path);
+            block_slowest_times, block_ideals, critical_path, graphs);
   }
 };
 

@@ -11,6 +11,7 @@
 #include "report/critical_path_output.hpp"
 #include "report/derived_metrics.hpp"
 #include "report/failover_verdict.hpp"
+#include "report/iteration_output.hpp"
 #include "report/promises.hpp"
 #include "scenario/names.hpp"
 #include "scenario/writer.hpp"
@@ -232,7 +233,8 @@ std::string format_summary_json(const RunSummary& summary) {
                                      : Json();
   }
   for (std::uint32_t index = 0; index < summary.scenario.traffic.size(); ++index) {
-    document["traffic"].push_back(make_block_json(summary, index));
+    document["traffic"].emplace_back(make_block_json(summary, index))["graph"] =
+        make_job_json(summary, index);
   }
   for (std::uint32_t index = 0; index < summary.scenario.get_judged_faults().size(); ++index) {
     document["faults"].push_back(make_fault_json(summary, index));

@@ -140,6 +140,7 @@ struct TrafficBlock {
   std::uint64_t intra_host_rate = 0;  // Of each rank, in bits per second; 0: no limit.
   std::vector<Straggler> stragglers;  // By ascending host.
 
+  [[nodiscard]] bool has_graph() const { return static_cast<bool>(graph); }
   [[nodiscard]] bool is_collective() const {
     return pattern >= TrafficPattern::kAllReduce && pattern <= TrafficPattern::kReduce;
   }
@@ -158,7 +159,7 @@ struct TrafficBlock {
   }
   // Whether writes of the block wait for other writes of it.
   [[nodiscard]] bool has_internal_dependencies() const {
-    return round_count > 1 || window != 0 || trigger_count != 0 || graph;
+    return round_count > 1 || window != 0 || trigger_count != 0 || has_graph();
   }
 
   bool operator==(const TrafficBlock&) const = default;
@@ -267,6 +268,9 @@ struct Scenario {
   // Not in scenario files. A control run has no `faults`, and is judged at the times of these.
   std::vector<Fault> control_faults;
 
+  [[nodiscard]] bool has_graph_pattern() const {
+    return std::ranges::count(traffic, TrafficPattern::kGraph, &TrafficBlock::pattern) != 0;
+  }
   [[nodiscard]] bool is_control() const { return !control_faults.empty(); }
   [[nodiscard]] const std::vector<Fault>& get_judged_faults() const {
     return is_control() ? control_faults : faults;

@@ -25,7 +25,9 @@ std::uint64_t generate_run_id() {
   return std::uniform_int_distribution<std::uint64_t>(1)(random);
 }
 
-bool is_row_name(std::string_view name) { return name == kWritesName || name == kThroughputName; }
+bool is_row_name(std::string_view name) {
+  return name == kWritesName || name == kThroughputName || name == kNodesName;
+}
 
 // The checksum of the scenario that `record` started with, as this release writes that scenario.
 std::uint64_t recompute_scenario_checksum(const AnchoredPath& directory, const Record& record) {

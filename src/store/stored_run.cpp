@@ -15,8 +15,9 @@ namespace spray::store {
 namespace {
 
 // summary.json goes first: it must not outlive the rows that it describes.
-constexpr std::array<std::string_view, 6> kResultNames{kSummaryName, kReportName, kSuspectsName,
-                                                       kLinksName,   kWritesName, kThroughputName};
+constexpr std::array<std::string_view, 8> kResultNames{kSummaryName, kReportName,     kSuspectsName,
+                                                       kLinksName,   kIterationsName, kNodesName,
+                                                       kWritesName,  kThroughputName};
 
 // scenario.toml goes last: without a record, it shows that the other files are a run's.
 void sort_names(std::vector<std::string>& names) {
@@ -49,6 +50,12 @@ std::vector<std::string> list_result_names(const Scenario& scenario) {
   std::vector<std::string> names(kResultNames.begin(), kResultNames.end());
   if (scenario.output.write_share == 0.0) {
     std::erase(names, kWritesName);
+  }
+  if (scenario.output.write_share == 0.0 || !scenario.has_graph_pattern()) {
+    std::erase(names, kNodesName);
+  }
+  if (!scenario.has_graph_pattern()) {
+    std::erase(names, kIterationsName);
   }
   if (!scenario.output.watches_links()) {
     std::erase(names, kLinksName);

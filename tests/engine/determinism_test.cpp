@@ -79,6 +79,10 @@ TEST(DeterminismTest, MatchesOracleOnRandomPodFabrics) {
   check_random_scenarios(fuzz::kFirstTieredSeed, 100, expect_oracle_results);
 }
 
+TEST(DeterminismTest, MatchesOracleOnRandomGraphs) {
+  check_random_scenarios(fuzz::kFirstGraphSeed, 100, expect_oracle_results);
+}
+
 // The core links are shorter than a window, as long, and several lookaheads long.
 TEST(DeterminismTest, MatchesOracleWithCongestedCores) {
   for (const char* assignment :
@@ -189,6 +193,7 @@ TEST(DeterminismTest, ThreadCountDoesNotChangeResults) {
   check(make_congested_scenario());
   check_random_scenarios(1'000'000, 60, check);
   check_random_scenarios(fuzz::kFirstTieredSeed + 1000, 10, check);
+  check_random_scenarios(fuzz::kFirstGraphSeed + 1000, 10, check);
 }
 
 TEST(DeterminismTest, VectorInstructionsDoNotChangeResults) {
@@ -217,6 +222,7 @@ TEST(DeterminismTest, VectorInstructionsDoNotChangeResults) {
   }
   check_random_scenarios(5'000'000, 100, check);
   check_random_scenarios(fuzz::kFirstTieredSeed + 2000, 20, check);
+  check_random_scenarios(fuzz::kFirstGraphSeed + 2000, 20, check);
 }
 
 TEST(DeterminismTest, PayloadModeDoesNotChangeResults) {
@@ -252,6 +258,7 @@ TEST(DeterminismTest, LeavesMoveBetweenPartitionsAtAnyRound) {
   check(make_congested_scenario());
   check_random_scenarios(3'000'000, 100, check);
   check_random_scenarios(fuzz::kFirstTieredSeed + 3000, 30, check);
+  check_random_scenarios(fuzz::kFirstGraphSeed + 3000, 30, check);
 }
 
 TEST(DeterminismTest, SavingTheLeavesChangesNoResult) {
@@ -298,6 +305,7 @@ TEST(DeterminismTest, RestoredLeavesReportTheSameStatusInEveryRound) {
     fault = [{ target = "plane", kind = "drop", probability = 0.2 }])"));
   check_random_scenarios(6'000'000, 30, check);
   check_random_scenarios(fuzz::kFirstTieredSeed + 4000, 10, check);
+  check_random_scenarios(fuzz::kFirstGraphSeed + 4000, 10, check);
 }
 
 TEST(DeterminismTest, DependentTrafficMatchesOracleOnThreadsAndPartitions) {
@@ -390,6 +398,7 @@ TEST(DeterminismTest, InjectedFaultsEqualScenarioFaults) {
   };
   check_random_scenarios(4'000'000, 100, check);
   check_random_scenarios(fuzz::kFirstTieredSeed + 5000, 20, check);
+  check_random_scenarios(fuzz::kFirstGraphSeed + 5000, 20, check);
 }
 
 }  // namespace

@@ -32,6 +32,12 @@ TEST(CampaignTest, SlowFindsNoViolationAcrossPods) {
   }
 }
 
+TEST(CampaignTest, FindsNoViolationInGraphs) {
+  for (std::uint64_t seed = kFirstGraphSeed; seed < kFirstGraphSeed + 100; ++seed) {
+    EXPECT_EQ(check_scenario(generate_scenario(seed)).violation, std::nullopt) << seed;
+  }
+}
+
 TEST(CampaignTest, ViolationKindIgnoresNumbersAndDetails) {
   EXPECT_EQ(get_violation_kind("step 12, NIC 3:\n  the write"), "step #, NIC #:");
 }

@@ -24,6 +24,7 @@ struct RecordList {
   void record_write_times(std::uint32_t /*nic_index*/, std::uint32_t /*write_index*/,
                           metrics::WriteTimes /*times*/) {}
   void record_first_post(const auto&... /*arguments*/) {}
+  void record_rank(const auto&... /*arguments*/) {}
   RecordList& get_evidence_collector() { return *this; }
   void record_arrival(const auto&... /*arguments*/) {}
   void record_discarded_packet(const auto&... /*arguments*/) {}

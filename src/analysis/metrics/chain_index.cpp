@@ -37,15 +37,16 @@ ChainIndex::EventList ChainIndex::list_events(const workload::TrafficPlan::Segme
   return events;
 }
 
-std::optional<WriteEvent> ChainIndex::find_predecessor_event(const PlannedWrite& write) {
-  const auto [entry, is_new] = predecessor_events_.try_emplace({write.traffic_block, write.source});
+std::optional<WriteEvent> ChainIndex::find_predecessor_event(std::uint32_t traffic_block,
+                                                             NicId nic) {
+  const auto [entry, is_new] = predecessor_events_.try_emplace({traffic_block, nic});
   std::optional<WriteEvent>& last = entry->second;
   if (!is_new) {
     return last;
   }
-  for (const std::uint32_t predecessor : plan_->get_config(write.traffic_block).predecessors) {
-    const auto* segment = plan_->find_segment(write.source, predecessor);
-    if (segment == nullptr) {
+  for (const std::uint32_t predecessor : plan_->get_config(traffic_block).predecessors) {
+    const auto* segment = plan_->find_segment(nic, predecessor);
+    if (segment == nullptr || plan_->get_config(predecessor).has_graph()) {
       continue;
     }
     for (const EdgeDirection direction : {EdgeDirection::kOutgoing, EdgeDirection::kIncoming}) {

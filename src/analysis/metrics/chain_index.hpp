@@ -28,6 +28,8 @@ struct WriteEvent {
 // Finds, in the chain records of a step with no failed write, the events that a write waited for.
 class ChainIndex {
  public:
+  using EventList = std::vector<WriteEvent>;
+
   // The arguments must outlive the index. `chunk` has its rows in leaf order.
   ChainIndex(const Topology& topology, const workload::TrafficPlan& plan, const ResultChunk& chunk)
       : topology_(&topology), plan_(&plan), chunk_(&chunk) {}
@@ -35,15 +37,16 @@ class ChainIndex {
   // Nothing if `write` has no record.
   [[nodiscard]] std::optional<WriteEvent> find_event(const workload::PlannedWrite& write,
                                                      bool is_completion) const;
-  // The last event, on the source of `write`, of the predecessors of its block.
-  [[nodiscard]] std::optional<WriteEvent> find_predecessor_event(
-      const workload::PlannedWrite& write);
+  // The events of a segment at its own NIC.
+  [[nodiscard]] EventList list_events(const workload::TrafficPlan::Segment& segment,
+                                      workload::EdgeDirection direction) const;
+  // The last event on `nic` of the predecessors of the block, other than graphs.
+  [[nodiscard]] std::optional<WriteEvent> find_predecessor_event(std::uint32_t traffic_block,
+                                                                 NicId nic);
   // The event in the same block that released `write`: by a ring round, the window or a trigger.
   [[nodiscard]] std::optional<WriteEvent> find_release_event(const workload::PlannedWrite& write);
 
  private:
-  using EventList = std::vector<WriteEvent>;
-
   // The activations of one trigger.
   struct Activations {
     EventList events;  // In time order.
@@ -51,9 +54,6 @@ class ChainIndex {
     std::vector<std::pair<NicId, std::size_t>> indexes_by_nic;
   };
 
-  // The events of a segment at its own NIC.
-  [[nodiscard]] EventList list_events(const workload::TrafficPlan::Segment& segment,
-                                      workload::EdgeDirection direction) const;
   // By trigger.
   [[nodiscard]] std::vector<Activations> list_activations(std::uint32_t traffic_block) const;
   // The activation that released `write`, in the order in which its source observes them.

@@ -43,7 +43,7 @@ Picoseconds compute_max_link_delay(const Fault& fault, const Scenario& scenario)
 }  // namespace
 
 bool has_critical_path(const workload::TrafficPlan& plan) {
-  return plan.get_awaited_write_count() != 0 &&
+  return (plan.get_awaited_write_count() != 0 || plan.has_graphs()) && plan.records_nodes() &&
          plan.get_awaited_write_count() <= kMaxChainRecordCount;
 }
 

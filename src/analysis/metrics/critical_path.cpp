@@ -4,9 +4,11 @@
 #include <functional>
 #include <map>
 #include <span>
+#include <variant>
 
 #include "analysis/metrics/chain_index.hpp"
 #include "analysis/metrics/chain_recorder.hpp"
+#include "analysis/metrics/graph_path.hpp"
 #include "analysis/metrics/resource_bound.hpp"
 #include "analysis/verdicts/failure_period.hpp"
 
@@ -24,7 +26,7 @@ Picoseconds take_duration(Picoseconds& remaining, Picoseconds limit) {
 }
 
 // Walks from the step's last completion back to its start.
-class PathTracer {
+class PathTracer final : private GraphPathVisitor {
  public:
   PathTracer(const Scenario& scenario, const Topology& topology, const workload::TrafficPlan& plan,
              const ResultChunk& chunk)
@@ -34,29 +36,26 @@ class PathTracer {
         chunk_(&chunk),
         index_(topology, plan, chunk) {}
 
-  CriticalPath trace_path(const WriteRecord& last) && {
-    faults_ = select_faults(scenario_->faults, chunk_->start_time, last.completion_time);
+  CriticalPath trace_path() && {
+    Cause cause = find_last_event();
+    if (std::holds_alternative<std::monostate>(cause)) {
+      return {};
+    }
+    const Picoseconds end_time = get_time(cause);
+    faults_ = select_faults(scenario_->faults, chunk_->start_time, end_time);
     const auto first_fault = std::ranges::find_if(faults_, [&](const Fault* fault) {
       return covers_traffic(*fault, *topology_, *plan_, chunk_->step);
     });
     first_fault_time_ = first_fault == faults_.end() ? kNever : (*first_fault)->start;
-    const ChainIdeal& chain = chunk_->chain_ideals.get_value(last.traffic_block);
-    fault_budget_ =
-        std::max(last.completion_time - chunk_->start_time - chunk_->fault_free_ideal.duration,
-                 chain.end_time - chain.fault_free_end_time);
-    const PlannedWrite write =
-        plan_->get_incoming_write(last.step, last.destination, last.incoming_index);
-    std::optional<WriteEvent> event = index_.find_event(write, /*is_completion=*/true)
-                                          .value_or(WriteEvent{write,
-                                                               {last.destination,
-                                                                last.incoming_index,
-                                                                last.post_time,
-                                                                last.delivery_time,
-                                                                last.completion_time,
-                                                                {}},
-                                                               /*is_completion=*/true});
-    while (event.has_value()) {
-      event = add_write(*event);
+    const auto* last_rank = std::get_if<RankEnd>(&cause);
+    const ChainIdeal& chain = chunk_->chain_ideals.get_value(
+        last_rank != nullptr ? last_rank->traffic_block
+                             : std::get<WriteEvent>(cause).write.traffic_block);
+    fault_budget_ = std::max(end_time - chunk_->start_time - chunk_->fault_free_ideal.duration,
+                             chain.end_time - chain.fault_free_end_time);
+    while (!std::holds_alternative<std::monostate>(cause)) {
+      const auto* event = std::get_if<WriteEvent>(&cause);
+      cause = event != nullptr ? add_write(*event) : add_rank(std::get<RankEnd>(cause));
     }
     std::ranges::reverse(path_.blocks);
     for (const auto& [fault_index, duration] : fault_durations_) {
@@ -73,32 +72,142 @@ class PathTracer {
     std::uint64_t wire_size;
   };
 
-  // Accounts for the time up to `event` from the event that its write waited for last, and returns
-  // that one.
-  std::optional<WriteEvent> add_write(const WriteEvent& event) {
-    const PlannedWrite& write = event.write;
-    if (path_.blocks.empty() || path_.blocks.back().traffic_block != write.traffic_block) {
-      path_.blocks.push_back({.traffic_block = write.traffic_block, .times = {}});
-    }
-    ++path_.blocks.back().write_count;
-    PathTimes& times = path_.blocks.back().times;
+  // The end of a rank of a graph.
+  struct RankEnd {
+    std::uint32_t traffic_block;
+    graph::Rank rank;
+    Picoseconds time;
+  };
 
-    const std::optional<WriteEvent> predecessor = index_.find_predecessor_event(write);
-    const Picoseconds ready_time = predecessor ? predecessor->get_time() : chunk_->start_time;
+  // What something waited for last: the step's start, a write outside the graphs, or a rank.
+  using Cause = std::variant<std::monostate, WriteEvent, RankEnd>;
+
+  [[nodiscard]] Picoseconds get_time(const Cause& cause) const {
+    if (const auto* event = std::get_if<WriteEvent>(&cause)) {
+      return event->get_time();
+    }
+    const auto* rank = std::get_if<RankEnd>(&cause);
+    return rank != nullptr ? rank->time : chunk_->start_time;
+  }
+
+  GraphPath& get_graph_path(std::uint32_t traffic_block) {
+    return graph_paths_.try_emplace(traffic_block, *plan_, *chunk_, index_, traffic_block)
+        .first->second;
+  }
+
+  [[nodiscard]] Cause find_last_event() const {
+    Cause cause;
+    for (const auto& [traffic_block, graph] : chunk_->graphs) {
+      if (const IterationTotals& last =
+              graph.iterations.at(plan_->get_config(traffic_block).iteration_count - 1);
+          last.end >= get_time(cause)) {
+        cause = RankEnd{traffic_block, last.last_rank, last.end};
+      }
+    }
+    if (chunk_->totals.last_writes.empty()) {
+      return cause;
+    }
+    // No write of a graph completes after its rank's end.
+    const WriteRecord& last = chunk_->totals.last_writes.front().record;
+    if (last.completion_time <= get_time(cause)) {
+      return cause;
+    }
+    const PlannedWrite write =
+        plan_->get_incoming_write(last.step, last.destination, last.incoming_index);
+    const ChainRecord record{last.destination,   last.incoming_index,  last.post_time,
+                             last.delivery_time, last.completion_time, {}};
+    return index_.find_event(write, /*is_completion=*/true)
+        .value_or(WriteEvent{write, record, /*is_completion=*/true});
+  }
+
+  // The last event on `nic` of the predecessors of the block.
+  Cause find_predecessor_event(std::uint32_t traffic_block, NicId nic) {
+    Cause cause;
+    if (const std::optional<WriteEvent> event = index_.find_predecessor_event(traffic_block, nic)) {
+      cause = *event;
+    }
+    for (const std::uint32_t predecessor : plan_->get_config(traffic_block).predecessors) {
+      const auto* segment = plan_->find_segment(nic, predecessor);
+      if (segment != nullptr && chunk_->graphs.contains(predecessor)) {
+        const Picoseconds time = get_graph_path(predecessor).get_rank_end(segment->member);
+        cause = time > get_time(cause) ? RankEnd{predecessor, segment->member, time} : cause;
+      }
+    }
+    return cause;
+  }
+
+  void enter_block(std::uint32_t traffic_block) {
+    if (path_.blocks.empty() || path_.blocks.back().traffic_block != traffic_block) {
+      path_.blocks.push_back({.traffic_block = traffic_block, .times = {}});
+    }
+  }
+
+  // Divides the `duration` from the end of the current block's predecessors on `nic` to its start.
+  void add_start_delay(NicId nic, Picoseconds duration) {
+    PathBlock& block = path_.blocks.back();
+    const Picoseconds compute_time =
+        plan_->draw_compute_time(chunk_->step, nic, block.traffic_block);
+    block.times.compute += compute_time;
+    block.times.start_delay += duration - compute_time;
+  }
+
+  // These two account for the time up to their argument from what it waited for last, and return
+  // that.
+  Cause add_write(const WriteEvent& event) {
+    const PlannedWrite& write = event.write;
+    enter_block(write.traffic_block);
+    ++path_.blocks.back().write_count;
+    const Cause predecessor = find_predecessor_event(write.traffic_block, write.source);
+    const Picoseconds ready_time = get_time(predecessor);
     const Picoseconds start_time =
         chunk_->start_time + plan_->get_start(write, ready_time - chunk_->start_time);
     if (const auto release = index_.find_release_event(write);
         release && release->get_observed_time() >= start_time) {
       add_transfer(event, release->get_observed_time());
-      times.latency += release->transit_time;
-      return release;
+      path_.blocks.back().times.latency += release->transit_time;
+      return *release;
     }
     add_transfer(event, start_time);
-    const Picoseconds compute_time =
-        plan_->draw_compute_time(chunk_->step, write.source, write.traffic_block);
-    times.compute += compute_time;
-    times.start_delay += start_time - ready_time - compute_time;
+    add_start_delay(write.source, start_time - ready_time);
     return predecessor;
+  }
+
+  Cause add_rank(const RankEnd& end) {
+    enter_block(end.traffic_block);
+    GraphPath& graph = get_graph_path(end.traffic_block);
+    const graph::Rank rank = graph.trace_rank(end.rank, *this);
+    const NicId nic = plan_->get_members(end.traffic_block)[rank];
+    const Cause predecessor = find_predecessor_event(end.traffic_block, nic);
+    const Picoseconds ready_time = get_time(predecessor);
+    const Picoseconds start_time =
+        chunk_->start_time +
+        plan_->get_nic_start(chunk_->step, nic, end.traffic_block, ready_time - chunk_->start_time);
+    add_pause(nic, graph.get_rank_start(rank), graph.get_rank_start(rank) - start_time);
+    add_start_delay(nic, start_time - ready_time);
+    return predecessor;
+  }
+
+  void add_compute(Picoseconds duration) override { path_.blocks.back().times.compute += duration; }
+
+  void add_intra_host_transfer(Picoseconds duration) override {
+    path_.blocks.back().times.intra_host += duration;
+  }
+
+  void add_pause(NicId nic, Picoseconds end_time, Picoseconds duration) override {
+    for (std::size_t index = 0; duration.count() != 0 && index < faults_.size(); ++index) {
+      if (const Fault& fault = *faults_[index];
+          fault.kind == FaultKind::kPause && fault.host == nic / scenario_->fabric.nics_per_host) {
+        add_fault_time(&fault - scenario_->faults.data(),
+                       std::min(fault.end, end_time) - std::max(fault.start, end_time - duration),
+                       duration);
+      }
+    }
+    path_.blocks.back().times.unattributed += duration;
+  }
+
+  void add_graph_write(const WriteEvent& event, Picoseconds release_time) override {
+    ++path_.blocks.back().write_count;
+    add_transfer(event, release_time);
   }
 
   // Divides the time from `release_time`, when the write could be posted, to `event`.
@@ -170,12 +279,20 @@ class PathTracer {
 
   // The connection's load is the first. Both ends count, since a fault can make the one with fewer
   // bytes the slower.
-  [[nodiscard]] std::vector<Load> find_loads(const WriteEvent& event,
-                                             Picoseconds release_time) const {
+  [[nodiscard]] std::vector<Load> find_loads(const WriteEvent& event, Picoseconds release_time) {
     const PlannedWrite& write = event.write;
     const TrafficBlock& block = plan_->get_config(write.traffic_block);
     Load load{{ResourceKind::kConnection, write.source, write.destination},
               get_wire_size(write.size, scenario_->transport.mtu)};
+    if (block.has_graph()) {
+      const auto sum_size = [&](EdgeDirection direction) {
+        return get_graph_path(write.traffic_block)
+            .sum_concurrent_size(event, release_time, direction, scenario_->transport.mtu);
+      };
+      return {load,
+              {{ResourceKind::kNicOutbound, write.source}, sum_size(EdgeDirection::kOutgoing)},
+              {{ResourceKind::kNicInbound, write.destination}, sum_size(EdgeDirection::kIncoming)}};
+    }
     if (block.round_count > 1) {
       // The rounds that a late NIC has already received are released together.
       for (std::uint32_t distance = 1;
@@ -220,8 +337,9 @@ class PathTracer {
   const workload::TrafficPlan* plan_;
   const ResultChunk* chunk_;
   ChainIndex index_;
-  FaultList faults_;                       // Of the step, by start time.
-  Picoseconds first_fault_time_ = kNever;  // Of those that cover a write's path.
+  std::map<std::uint32_t, GraphPath> graph_paths_;  // By traffic block.
+  FaultList faults_;                                // Of the step, by start time.
+  Picoseconds first_fault_time_ = kNever;           // Of those that cover a write's path.
   // What the step took beyond its fault-free ideal time, or what faults add to the bound of its
   // last block if that is more, less the charges so far. It limits those for the other bytes of a
   // write's ends, which may have arrived earlier or waited elsewhere.
@@ -237,11 +355,10 @@ CriticalPath trace_critical_path(const Scenario& scenario, const Topology& topol
   const bool has_failure = std::ranges::any_of(chunk.totals.blocks, [](const auto& block) {
     return block.second.get_ok_count() != block.second.get_write_count();
   });
-  if (!has_critical_path(plan) || has_failure || chunk.totals.last_writes.empty()) {
+  if (!has_critical_path(plan) || has_failure) {
     return {};
   }
-  return PathTracer(scenario, topology, plan, chunk)
-      .trace_path(chunk.totals.last_writes.front().record);
+  return PathTracer(scenario, topology, plan, chunk).trace_path();
 }
 
 }  // namespace spray::metrics

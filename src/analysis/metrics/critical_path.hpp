@@ -15,6 +15,7 @@ namespace spray::metrics {
 struct PathTimes {
   Picoseconds start_delay{0};  // `start` and `jitter`.
   Picoseconds compute{0};
+  Picoseconds intra_host{0};  // Transfers between the ranks of one host.
   Picoseconds posting{0};
   Picoseconds wire{0};
   Picoseconds latency{0};

@@ -35,9 +35,17 @@ class DependencyPropagator {
     if (block.trigger_count != 0) {
       bounds_->set_trigger_times(traffic_block, compute_trigger_times(*bounds_, traffic_block));
     }
+    if (block.has_graph() && plan_->is_posted(bounds_->get_step(), traffic_block)) {
+      bounds_->propagate_graph(traffic_block);
+    }
     if (!plan_->get_successors(traffic_block).empty()) {
       const std::span<const NicId> nics = plan_->get_members(traffic_block);
       blocks_[traffic_block].members.resize(nics.size());
+      if (const GraphBounds* graph = bounds_->find_graph_bounds(traffic_block)) {
+        for (std::uint32_t rank = 0; rank < nics.size(); ++rank) {
+          blocks_[traffic_block].members[rank].end_time = graph->rank_ends[rank];
+        }
+      }
       member_indexes_.resize(bounds_->get_scenario().fabric.get_nic_count());
       for (std::uint32_t member = 0; member < nics.size(); ++member) {
         member_indexes_[nics[member]] = member;

@@ -97,7 +97,7 @@ class LeafCalculator {
     port_demands_.insert(port_demands_.end(), demands_.begin(), demands_.end());
     ++segment_count_;
 
-    if (!config.predecessors.empty() || config.trigger_count != 0) {
+    if (!config.predecessors.empty() || config.trigger_count != 0 || config.has_graph()) {
       bound = {bound.duration, ResourceKind::kDependencyChain, nic};
     } else if (config.window != 0 && is_outgoing_ &&
                (bound.kind == ResourceKind::kConnection || demands_.size() > 1)) {
@@ -106,8 +106,24 @@ class LeafCalculator {
     block.bound.merge(bound);
   }
 
+  // Takes the ranks of `nic` in graphs, which can end after their last writes.
+  void add_ranks(NicId nic) {
+    for (const workload::TrafficPlan::Segment& segment : context_.plan->get_segments(nic)) {
+    const GraphBounds* graph = bounds_->find_graph_bounds(segment.traffic_block);
+    if (graph == nullptr || !is_outgoing_) {
+      continue;
+    }
+    Block& block = blocks_[segment.traffic_block];
+    block.bound.merge({graph->rank_ends[segment.member], ResourceKind::kDependencyChain, nic});
+    if (context_.plan->get_config(segment.traffic_block).predecessors.empty()) {
+      block.start = std::min(block.start, graph->rank_starts[segment.member]);
+    }
+    }
+  }
+
   // Call after the last segment of `nic`.
   void finish_nic(NicId nic) {
+    add_ranks(nic);
     if (segment_count_ > 1) {
       add_nic_bounds(nic, transfers_, port_demands_, Picoseconds{0}, shared_bound_);
     }
@@ -390,6 +406,7 @@ IdealBounds compute_leaf_ideal(const LeafContext& context, const PropagatedBound
           measured.discard_nic();
         }
       }
+      measured.add_ranks(nic);
       faulty.finish_nic(nic);
       fault_free.finish_nic(nic);
     }

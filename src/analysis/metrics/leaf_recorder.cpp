@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "analysis/metrics/counter_fields.hpp"
+#include "base/hash.hpp"
 #include "sim/fabric/network.hpp"
 
 namespace spray::metrics {
@@ -79,6 +80,7 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
                 {},
                 chains_.end_step(),
                 {}};
+  rows.ranks = std::exchange(ranks_, {});
   sampled_writes_ = std::vector<WriteRecord>();
   for (std::uint32_t nic_index = 0; nic_index < progress_.size(); ++nic_index) {
     const NicProgress progress = std::exchange(progress_[nic_index], {});
@@ -163,6 +165,27 @@ void LeafRecorder::attribute_failed_write(const WriteRecord& record) {
 
 void LeafRecorder::record_first_post(NicId nic, std::uint32_t traffic_block, Picoseconds time) {
   add_post({nic, traffic_block, /*is_outgoing=*/1}, time);
+}
+
+void LeafRecorder::record_rank(RankRecord record) {
+  chunk_.graphs[record.traffic_block].add_rank(record);
+  if (!record.iterations.empty() && record.iterations.back().end != kNever) {
+    const Picoseconds end_time = record.iterations.back().end;
+    Picoseconds& slowest_time = chunk_.totals.blocks[record.traffic_block].slowest_time;
+    slowest_time = std::max(slowest_time, end_time - chunk_.start_time);
+    chunk_.totals.digest +=
+        hash_values(chunk_.step, record.traffic_block, record.rank, end_time.count());
+    if (const TrafficBlock& block = context_.plan->get_config(record.traffic_block);
+        block.is_collective()) {
+      for (const graph::Binding& group : block.graph->get_bindings(record.rank)) {
+        chunk_.transfer_times[record.traffic_block].rings[group.communicator].merge(
+            {record.iterations.front().start, end_time});
+      }
+    }
+  }
+  if (context_.plan->records_nodes()) {
+    ranks_.push_back(std::move(record));
+  }
 }
 
 void LeafRecorder::add_post(const SegmentKey& segment, Picoseconds time) {

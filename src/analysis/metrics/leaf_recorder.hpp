@@ -106,6 +106,8 @@ class LeafRecorder {
   }
   // Takes the time of the first post of `nic` in a block that has predecessors.
   void record_first_post(NicId nic, std::uint32_t traffic_block, Picoseconds time);
+  // Takes each rank of a graph block just before end_step.
+  void record_rank(RankRecord record);
   void record_path_event(NicId nic, const transport::PathEvent& event);
   // Takes an endpoint's running totals. Call before end_step and before Endpoint::reset.
   void record_endpoint(std::uint32_t nic_index, const transport::Counters& counters,
@@ -157,6 +159,7 @@ class LeafRecorder {
   std::vector<NicProgress> progress_;
   std::vector<EndpointTotals> endpoints_;
   std::vector<WriteRecord> sampled_writes_;
+  std::vector<RankRecord> ranks_;  // Empty between rounds.
   FirstPostTable first_posts_;
   ChainRecorder chains_;
   ThroughputTracker throughput_;

@@ -184,6 +184,7 @@ void ResultChunk::merge(ResultChunk&& other) {
   block_ideals.merge(other.block_ideals);
   chain_ideals.merge(other.chain_ideals);
   transfer_times.merge(std::move(other.transfer_times));
+  graphs.merge(std::move(other.graphs));
   totals.merge(std::move(other.totals));
   placed_size += other.placed_size;
   receiver_count += other.receiver_count;

@@ -9,6 +9,7 @@
 
 #include "analysis/metrics/chain_record.hpp"
 #include "analysis/metrics/fault_delays.hpp"
+#include "analysis/metrics/graph_totals.hpp"
 #include "analysis/metrics/histogram.hpp"
 #include "analysis/metrics/keyed_table.hpp"
 #include "analysis/metrics/link_id.hpp"
@@ -59,8 +60,9 @@ struct LinkTotals {
 // The writes of one traffic block.
 struct WriteTotals {
   std::array<std::uint64_t, kOutcomeCount> outcome_counts{};
-  std::uint64_t ok_size = 0;            // Payload bytes of the successful writes.
-  Picoseconds slowest_time = kUnset;    // From the step's start to a sender completion.
+  std::uint64_t ok_size = 0;  // Payload bytes of the successful writes.
+  Picoseconds slowest_time =
+      kUnset;  // From the step's start to a sender completion or a rank's end.
   Picoseconds max_first_wait = kUnset;  // From a post to the first placement.
   Picoseconds max_gap = kUnset;
   Histogram completion_times;  // From a post to its successful sender completion.
@@ -340,11 +342,12 @@ struct LeafRows {
   std::vector<ChainRecord> chain_records;
   std::vector<ReceiverRecord> receivers;
   std::string open_throughput_rows{};  // Of the bins in ResultChunk::open_goodput.
+  std::vector<RankRecord> ranks{};     // Empty unless TrafficPlan::records_nodes().
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(leaf, write_row_count, write_rows, throughput_rows, chain_records, receivers,
-            open_throughput_rows);
+            open_throughput_rows, ranks);
   }
 };
 
@@ -359,6 +362,7 @@ struct ResultChunk {
   KeyedTable<std::uint32_t, BlockIdeal> block_ideals;
   KeyedTable<std::uint32_t, ChainIdeal> chain_ideals;  // By traffic block, if the step has a fault.
   KeyedTable<std::uint32_t, TransferTime> transfer_times;  // By traffic block.
+  KeyedTable<std::uint32_t, GraphTotals> graphs;           // By traffic block.
   Totals totals;
   std::uint64_t placed_size = 0;
   std::uint64_t receiver_count = 0;
@@ -375,8 +379,8 @@ struct ResultChunk {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(step, leaf_count, start_time, ideal, fault_free_ideal, fault_delays, block_ideals,
-            chain_ideals, transfer_times, totals, placed_size, receiver_count, busiest_receivers,
-            goodput, open_goodput, drain_times, rows);
+            chain_ideals, transfer_times, graphs, totals, placed_size, receiver_count,
+            busiest_receivers, goodput, open_goodput, drain_times, rows);
   }
 };
 

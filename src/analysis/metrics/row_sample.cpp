@@ -18,10 +18,14 @@ constexpr std::uint64_t kRowStream = 0x726f77;
 // size is below 1e-16. Such a run can have very many connections, and they are not enumerated.
 constexpr std::uint64_t kSmallConnectionWriteCount = kDefaultMaxRowCount / 200;
 
+bool has_irregular_peers(const TrafficBlock& block) {
+  return block.pattern == TrafficPattern::kList || block.has_graph();
+}
+
 // The outgoing writes of `segment` form runs of this length, each with a single destination.
 std::uint32_t compute_run_length(const TrafficPlan& plan, const TrafficPlan::Segment& segment) {
   const TrafficBlock& block = plan.get_config(segment.traffic_block);
-  if (block.pattern == TrafficPattern::kList) {
+  if (has_irregular_peers(block)) {
     return block.write_count;
   }
   const workload::TrafficLoad load = plan.compute_load(segment, workload::EdgeDirection::kOutgoing);
@@ -35,7 +39,7 @@ std::uint64_t bound_connection_write_count(const Scenario& scenario, const Traff
   for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
     std::uint64_t write_count = 0;
     for (const TrafficPlan::Segment& segment : plan.get_segments(nic)) {
-      write_count += plan.get_config(segment.traffic_block).pattern == TrafficPattern::kList
+      write_count += has_irregular_peers(plan.get_config(segment.traffic_block))
                          ? segment.outgoing_end - segment.outgoing_begin
                          : compute_run_length(plan, segment);
     }

@@ -17,7 +17,8 @@ StepBounds::StepBounds(const Scenario& scenario, const Topology& topology,
       step_(step),
       faults_(std::move(faults)),
       ready_times_(scenario.traffic.size()),
-      trigger_times_(scenario.traffic.size()) {
+      trigger_times_(scenario.traffic.size()),
+      graphs_(scenario.traffic.size()) {
   faults_.build_index(topology);
 }
 
@@ -35,7 +36,16 @@ void StepBounds::set_trigger_times(std::uint32_t traffic_block, std::vector<Pico
   trigger_times_[traffic_block] = std::move(times);
 }
 
+void StepBounds::propagate_graph(std::uint32_t traffic_block) {
+  graphs_[traffic_block] = std::make_shared<const GraphBounds>(
+      compute_graph_bounds(*this, traffic_block, ready_times_[traffic_block]));
+}
+
 Picoseconds StepBounds::get_release_time(const PlannedWrite& write) const {
+  if (const GraphBounds* graph = find_graph_bounds(write.traffic_block)) {
+    const graph::Rank rank = plan_->get_segment(write.source, write.traffic_block).member;
+    return graph->node_starts[graph->node_offsets[rank] + write.position];
+  }
   const TrafficBlock& block = plan_->get_config(write.traffic_block);
   Picoseconds time = write.start;
   if (const std::vector<Picoseconds>& times = ready_times_[write.traffic_block]; !times.empty()) {
@@ -104,8 +114,8 @@ void StepBounds::make_outgoing_demands(std::span<const PlannedWrite> writes, Pic
       completions.push(bound_write(write, start, *ports).completion);
     }
     demands.push_back(make_demand(write, start));
-    // Only the rows of a list can be posted out of index order.
-    if (block.pattern != TrafficPattern::kList) {
+    // Only the writes of a list or a graph can be posted out of index order.
+    if (block.pattern != TrafficPattern::kList && !block.has_graph()) {
       min_start =
           add_saturating(start, plan_->draw_post_interval(step_, source, write.outgoing_index));
     }

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
+#include "analysis/metrics/graph_bounds.hpp"
 #include "analysis/metrics/resource_bound.hpp"
 #include "sim/workload/traffic_plan.hpp"
 
@@ -25,6 +27,7 @@ class StepBounds {
              std::uint32_t step, StepFaults faults);
 
   [[nodiscard]] const Scenario& get_scenario() const { return *scenario_; }
+  [[nodiscard]] const Topology& get_topology() const { return *topology_; }
   [[nodiscard]] const workload::TrafficPlan& get_plan() const { return *plan_; }
   [[nodiscard]] std::uint32_t get_step() const { return step_; }
   [[nodiscard]] const StepFaults& get_faults() const { return faults_; }
@@ -36,6 +39,13 @@ class StepBounds {
   void set_ready_times(std::uint32_t traffic_block, std::vector<Picoseconds> times);
   // `times`: when the trigger releases each row of the block's list.
   void set_trigger_times(std::uint32_t traffic_block, std::vector<Picoseconds> times);
+
+  // Bounds the nodes of a graph block, from its ready times on.
+  void propagate_graph(std::uint32_t traffic_block);
+  // Null before propagate_graph.
+  [[nodiscard]] const GraphBounds* find_graph_bounds(std::uint32_t traffic_block) const {
+    return graphs_[traffic_block].get();
+  }
 
   // The earliest post of `write`, whatever the window and the post interval are.
   [[nodiscard]] Picoseconds get_release_time(const workload::PlannedWrite& write) const;
@@ -72,6 +82,7 @@ class StepBounds {
   // By traffic block; empty for a block that does not wait.
   std::vector<std::vector<Picoseconds>> ready_times_;
   std::vector<std::vector<Picoseconds>> trigger_times_;
+  std::vector<std::shared_ptr<const GraphBounds>> graphs_;
 };
 
 }  // namespace spray::metrics

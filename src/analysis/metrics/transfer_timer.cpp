@@ -46,10 +46,10 @@ void TransferTimer::end_step(KeyedTable<std::uint32_t, TransferTime>& times) {
     const auto segments = context_.plan->get_segments(context_.get_nics()[nic_index]);
     for (std::size_t index = 0; index < segments.size(); ++index) {
       const Activity activity = std::exchange(activities_[nic_index][index], {});
-      if (activity.first_post_time == kNever) {
+      const TrafficBlock& block = context_.plan->get_config(segments[index].traffic_block);
+      if (activity.first_post_time == kNever || block.has_graph()) {
         continue;
       }
-      const TrafficBlock& block = context_.plan->get_config(segments[index].traffic_block);
       TransferTime& time = times[segments[index].traffic_block];
       Picoseconds duration = activity.last_completion_time - activity.first_post_time;
       if (block.round_count > 1 || block.pattern == TrafficPattern::kList) {

@@ -3,6 +3,7 @@
 const PATH_PART_COLORS = {
   start_delay_ns: "#c5ccd6",
   compute_ns: "#8792a2",
+  intra_host_ns: "#6aa84f",
   posting_ns: "#9b6fd6",
   wire_ns: "#2f7ed8",
   latency_ns: "#58b7b0",

@@ -113,6 +113,7 @@ function showFindings() {
   const findings = [
     findErrors(),
     findCostliestFault(),
+    ...findJobs(),
     findBottleneck(),
     ...findCriticalPath(),
     findSlowBlock(),

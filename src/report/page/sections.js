@@ -401,6 +401,7 @@ if (slowestStep) {
   showFigures();
   showFindings();
   showPromises();
+  showJobs();
   showCriticalPath();
   showStepDetails();
   showTimeCharts();

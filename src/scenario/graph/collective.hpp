@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 
 #include "base/hash.hpp"
@@ -37,7 +38,7 @@ struct Collective {
   [[nodiscard]] std::uint64_t compute_hash(std::uint64_t seed) const {
     return hash_values(seed, size, root, channel_count, kind, algorithm);
   }
-  bool operator==(const Collective&) const = default;
+  auto operator<=>(const Collective&) const = default;
 };
 
 }  // namespace spray

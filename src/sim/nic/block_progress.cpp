@@ -12,12 +12,12 @@ void BlockProgress::start_step(std::uint32_t step) {
     const Segment& segment = plan_->get_segments(nic_)[index];
     const TrafficBlock& block = plan_->get_config(segment.traffic_block);
     State& state = states_[index];
-    state = {.unfinished_write_count = segment.get_write_count(),
+    state = {.unfinished_write_count = count_awaited_events(segment),
              .window_end =
                  block.window == 0 ? segment.outgoing_end : segment.outgoing_begin + block.window};
     for (const std::uint32_t predecessor : block.predecessors) {
       const Segment* awaited = plan_->find_segment(nic_, predecessor);
-      if (awaited != nullptr && awaited->get_write_count() != 0 &&
+      if (awaited != nullptr && count_awaited_events(*awaited) != 0 &&
           plan_->is_posted(step, predecessor)) {
         ++state.unfinished_predecessor_count;
         state.ready_time = kNever;
@@ -56,6 +56,10 @@ std::optional<std::uint32_t> BlockProgress::advance_window(std::uint32_t traffic
   const Segment& segment = plan_->get_segment(nic_, traffic_block);
   std::uint32_t& window_end = states_[get_index(segment)].window_end;
   return window_end < segment.outgoing_end ? std::optional(window_end++) : std::nullopt;
+}
+
+std::uint32_t BlockProgress::count_awaited_events(const Segment& segment) const {
+  return plan_->get_config(segment.traffic_block).has_graph() ? 1 : segment.get_write_count();
 }
 
 std::size_t BlockProgress::get_index(const Segment& segment) const {

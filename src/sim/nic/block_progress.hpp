@@ -29,8 +29,8 @@ class BlockProgress {
            states_[get_index(plan_->get_segment(nic_, traffic_block))].end_time == time;
   }
 
-  // Counts a delivery to the NIC or a successful completion at it. Returns the segments that have
-  // become ready.
+  // Counts a delivery to the NIC or a successful completion at it. Of a graph, only the end of the
+  // rank counts. Returns the segments that have become ready.
   std::vector<Segment> count_finished_write(std::uint32_t traffic_block, Picoseconds now);
 
   // Counts a completion with any outcome. Returns the outgoing index of the write that enters the
@@ -58,6 +58,7 @@ class BlockProgress {
     std::uint32_t window_end = 0;  // The first outgoing index that has not entered the window.
   };
 
+  [[nodiscard]] std::uint32_t count_awaited_events(const Segment& segment) const;
   [[nodiscard]] std::size_t get_index(const Segment& segment) const;
 
   const workload::TrafficPlan* plan_;

@@ -40,6 +40,7 @@ std::uint64_t estimate_memory_size(const Environment& environment, std::span<con
           });
   for (const NicId nic : nics) {
     size += BlockProgress::estimate_memory_size(environment.plan, nic) +
+            GraphExecutor::estimate_memory_size(environment.plan, nic) +
             metrics::TransferTimer::estimate_memory_size(environment.plan, nic) +
             SendLedger::estimate_memory_size(environment.plan.compute_outgoing_load({&nic, 1}));
   }

@@ -28,13 +28,38 @@ struct SenderHalf {
   std::array<std::uint8_t, 1> padding{};
 };
 
-// Bookkeeping that moves between leaves beside the packets: a completed write's sender half, or
-// one activation of a trigger. The transport never sees it.
+// Bookkeeping that moves between leaves beside the packets. The transport never sees it. The other
+// kinds store their values in the fields of `half`.
 struct LeafMessage {
-  Picoseconds time{0};                    // Of the completion or the activation.
-  std::uint32_t leaf = 0;                 // The addressee.
-  std::uint32_t trigger_id = kNoTrigger;  // kNoTrigger if the message holds `half`.
-  SenderHalf half;  // Of an activation, only `destination` is set: the NIC that activated it.
+  enum class Kind : std::uint32_t {
+    kSenderHalf,        // `time`: the write's completion.
+    kActivation,        // Of a trigger, at `time`.
+    kIntraHostTransfer  // Between two ranks of a graph. `time`: its delivery.
+  };
+
+  Picoseconds time{0};
+  std::uint32_t leaf = 0;  // The addressee.
+  Kind kind = Kind::kSenderHalf;
+  SenderHalf half;
+
+  static LeafMessage make_activation(Picoseconds time, std::uint32_t leaf, NicId source,
+                                     std::uint32_t trigger_id) {
+    return {time, leaf, Kind::kActivation, {.destination = source, .message = trigger_id}};
+  }
+  [[nodiscard]] NicId get_activation_source() const { return half.destination; }
+  [[nodiscard]] std::uint32_t get_trigger_id() const { return half.message; }
+
+  static LeafMessage make_intra_host_transfer(Picoseconds time, std::uint32_t leaf,
+                                              NicId destination, std::uint32_t traffic_block,
+                                              std::uint32_t receive_index) {
+    return {
+        time,
+        leaf,
+        Kind::kIntraHostTransfer,
+        {.destination = destination, .incoming_index = receive_index, .message = traffic_block}};
+  }
+  [[nodiscard]] std::uint32_t get_traffic_block() const { return half.message; }
+  [[nodiscard]] std::uint32_t get_receive_index() const { return half.incoming_index; }
 };
 static_assert(std::has_unique_object_representations_v<LeafMessage>);
 

@@ -63,8 +63,9 @@ class BasicLeafNics {
   // Takes every message of one time window for this leaf, in any order, once the NICs have run to
   // the window's end. Reorders `messages`. Returns whether a NIC's deadline changed.
   bool handle_messages(std::span<LeafMessage> messages) {
-    const auto events = std::ranges::partition(
-        messages, [](const LeafMessage& message) { return message.trigger_id == kNoTrigger; });
+    const auto events = std::ranges::partition(messages, [](const LeafMessage& message) {
+      return message.kind == LeafMessage::Kind::kSenderHalf;
+    });
     const std::span<const LeafMessage> halves(messages.begin(), events.begin());
     for (std::size_t index = 0; index < halves.size(); ++index) {
       constexpr std::size_t kPrefetchDistance = 8;
@@ -82,7 +83,11 @@ class BasicLeafNics {
     }
     std::ranges::sort(events, {}, &LeafMessage::time);
     for (const LeafMessage& event : events) {
-      handle_activation(event);
+      if (event.kind == LeafMessage::Kind::kActivation) {
+        handle_activation(event);
+      } else {
+        get_receiver(event).get_ledger().add_intra_host_transfer(event);
+      }
     }
     return !events.empty();
   }
@@ -111,6 +116,9 @@ class BasicLeafNics {
       record_write_times(nic);
       for (const SendLedger::FirstPost& post : nic.get_ledger().list_first_posts()) {
         recorder_->record_first_post(post.nic, post.traffic_block, post.time);
+      }
+      for (metrics::RankRecord& record : nic.get_ledger().take_rank_records()) {
+        recorder_->record_rank(std::move(record));
       }
     }
   }
@@ -156,7 +164,7 @@ class BasicLeafNics {
   void handle_activation(const LeafMessage& activation) {
     --state_->progress.open_count;
     for (const TriggerCounters::Release& release : state_->triggers.count_remote_activation(
-             {activation.time, activation.trigger_id, activation.half.destination})) {
+             {activation.time, activation.get_trigger_id(), activation.get_activation_source()})) {
       nics_[state_->environment->topology->get_location(release.nic).index]
           .get_ledger()
           .release_write(release.outgoing_index, release.time);

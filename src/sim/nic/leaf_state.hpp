@@ -12,8 +12,9 @@ namespace spray::nic {
 
 // How far the current step is. Only the sum over all leaves has a meaning.
 struct StepProgress {
-  std::int64_t open_count = 0;     // Writes scheduled or posted, and activations in transit.
-  std::int64_t blocked_count = 0;  // Writes that wait for another write.
+  std::int64_t open_count =
+      0;  // Writes scheduled or posted, graphs' events, and messages in transit.
+  std::int64_t blocked_count = 0;  // Writes that wait for another write, and unfinished ranks.
   Picoseconds last_completion_time{0};
 
   void merge(const StepProgress& other) {

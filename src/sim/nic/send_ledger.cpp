@@ -23,6 +23,8 @@ WriteOutcome convert_to_outcome(transport::WriteStatus status) {
 
 SendLedger::SendLedger(LeafState& leaf, NicId nic)
     : block_progress_(leaf.environment->plan, nic),
+      graphs_(leaf.environment->plan.has_graphs() ? std::make_unique<GraphExecutor>(leaf, nic)
+                                                  : nullptr),
       leaf_(&leaf),
       nic_(nic),
       post_times_(leaf.environment->plan.get_outgoing_count(nic)),
@@ -66,6 +68,9 @@ void SendLedger::start_step() {
     connection.last_index = kNoIndex;
   }
   block_progress_.start_step(leaf_->step);
+  if (graphs_ != nullptr) {
+    graphs_->start_step();
+  }
   const workload::TrafficPlan& plan = leaf_->environment->plan;
   for (const BlockProgress::Segment& segment : plan.get_segments(nic_)) {
     if (!plan.is_posted(leaf_->step, segment.traffic_block)) {
@@ -73,6 +78,15 @@ void SendLedger::start_step() {
     }
     const std::uint32_t window = plan.get_config(segment.traffic_block).window;
     const bool is_ready = block_progress_.get_ready_time(segment.traffic_block) != kNever;
+    if (plan.get_config(segment.traffic_block).has_graph()) {
+      std::fill(states_.begin() + segment.outgoing_begin, states_.begin() + segment.outgoing_end,
+                WriteState::kBlocked);
+      leaf_->progress.blocked_count += segment.outgoing_end - segment.outgoing_begin;
+      if (is_ready) {
+        graphs_->schedule_start(segment.traffic_block, leaf_->step_start_time);
+      }
+      continue;
+    }
     for (std::uint32_t index = segment.outgoing_begin; index < segment.outgoing_end; ++index) {
       const PlannedWrite write = get_write(index);
       const bool is_blocked = write.round != 0 || workload::has_start_trigger(write) ||
@@ -123,6 +137,11 @@ void SendLedger::schedule_write(std::uint32_t outgoing_index) {
 void SendLedger::count_finished_write(std::uint32_t traffic_block, Picoseconds now) {
   for (const BlockProgress::Segment& segment :
        block_progress_.count_finished_write(traffic_block, now)) {
+    if (leaf_->environment->plan.get_config(segment.traffic_block).has_graph()) {
+      graphs_->schedule_start(segment.traffic_block, now);
+      update_next_post_time();
+      continue;
+    }
     for (std::uint32_t index = segment.outgoing_begin; index < segment.outgoing_end; ++index) {
       if (states_[index] == WriteState::kAwaitingBlocks) {
         schedule_write(index);
@@ -131,8 +150,32 @@ void SendLedger::count_finished_write(std::uint32_t traffic_block, Picoseconds n
   }
 }
 
+void SendLedger::apply_graph_results(Picoseconds now) {
+  for (const std::uint32_t index : graphs_->get_results().released_writes) {
+    states_[index] = WriteState::kScheduled;
+    --leaf_->progress.blocked_count;
+    ++leaf_->progress.open_count;
+    schedule_.add_released_write(index, now);
+  }
+  for (const std::uint32_t traffic_block : graphs_->get_results().ended_blocks) {
+    count_finished_write(traffic_block, now);
+  }
+  graphs_->clear_results();
+  update_next_post_time();
+}
+
+void SendLedger::add_intra_host_transfer(const LeafMessage& message) {
+  graphs_->add_intra_host_transfer(message);
+  update_next_post_time();
+}
+
+std::vector<metrics::RankRecord> SendLedger::take_rank_records() {
+  return graphs_ != nullptr ? graphs_->take_records() : std::vector<metrics::RankRecord>();
+}
+
 void SendLedger::update_next_post_time() {
-  next_post_time_ = std::max(schedule_.get_next_time(), post_interval_end_);
+  next_post_time_ = std::min(std::max(schedule_.get_next_time(), post_interval_end_),
+                             graphs_ != nullptr ? graphs_->get_next_event_time() : kNever);
 }
 
 PlannedWrite SendLedger::pop_scheduled_write() { return get_write(schedule_.pop_write()); }
@@ -246,7 +289,11 @@ void SendLedger::complete_write(const PlannedWrite& write, WriteOutcome outcome,
   --leaf_->progress.open_count;
   leaf_->progress.last_completion_time = std::max(leaf_->progress.last_completion_time, now);
   if (outcome == WriteOutcome::kOk) {
-    count_finished_write(write.traffic_block, now);
+    if (graphs_ != nullptr && graphs_->handle_success(write.outgoing_index, now)) {
+      apply_graph_results(now);
+    } else {
+      count_finished_write(write.traffic_block, now);
+    }
   }
   emit_half(write, outcome, now);
   if (const auto next_index = block_progress_.advance_window(write.traffic_block)) {
@@ -302,6 +349,10 @@ void SendLedger::emit_half(const PlannedWrite& write, WriteOutcome outcome, Pico
 }
 
 void SendLedger::handle_delivery(std::uint32_t incoming_index, Picoseconds now) {
+  if (graphs_ != nullptr && graphs_->handle_delivery(incoming_index, now)) {
+    apply_graph_results(now);
+    return;
+  }
   const Environment& environment = *leaf_->environment;
   const PlannedWrite write = environment.plan.get_incoming_write(leaf_->step, nic_, incoming_index);
   const TrafficBlock& block = environment.scenario->traffic[write.traffic_block];
@@ -335,10 +386,7 @@ void SendLedger::activate_trigger(std::uint32_t traffic_block, std::uint32_t tri
     release_write(release.outgoing_index, release.time);
   }
   for (const workload::TriggerTable::Listener& listener : triggers.get_listeners(trigger_id)) {
-    leaf_->outbox.push_back({.time = now,
-                             .leaf = listener.leaf,
-                             .trigger_id = trigger_id,
-                             .half = {.destination = nic_}});
+    leaf_->outbox.push_back(LeafMessage::make_activation(now, listener.leaf, nic_, trigger_id));
     ++leaf_->progress.open_count;
   }
 }
@@ -353,6 +401,9 @@ void SendLedger::fail_posted_writes(Picoseconds now) {
 
 // Cancelled writes are the last messages of their connection, like those flushed by an error.
 void SendLedger::cancel_blocked_writes() {
+  if (graphs_ != nullptr) {
+    graphs_->cancel_ranks();
+  }
   std::vector<std::uint32_t> indexes;
   for (std::uint32_t index = 0; index < post_times_.size(); ++index) {
     if (states_[index] < WriteState::kScheduled) {

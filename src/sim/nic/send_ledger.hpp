@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "sim/nic/block_progress.hpp"
+#include "sim/nic/graph_executor.hpp"
 #include "sim/nic/leaf_state.hpp"
 #include "sim/nic/post_schedule.hpp"
 #include "transport/work.hpp"
@@ -34,7 +36,21 @@ class SendLedger {
   // Schedules the writes of the leaf's current step.
   void start_step();
 
+  // Or of the next event of a graph, if that is earlier.
   [[nodiscard]] Picoseconds get_next_post_time() const { return next_post_time_; }
+
+  // Returns whether any was due. Otherwise get_next_post_time is a write's.
+  bool run_graph_events(Picoseconds now) {
+    if (graphs_ == nullptr || graphs_->get_next_event_time() > now) {
+      return false;
+    }
+    graphs_->run_due_events(now);
+    apply_graph_results(now);
+    return true;
+  }
+  void add_intra_host_transfer(const LeafMessage& message);
+  // Call at the end of the step.
+  [[nodiscard]] std::vector<metrics::RankRecord> take_rank_records();
 
   // Removes the next write from the schedule. The caller then calls record_post.
   workload::PlannedWrite pop_scheduled_write();
@@ -68,11 +84,14 @@ class SendLedger {
   void visit_state(Archive& archive) {
     archive(next_post_time_, post_interval_end_, schedule_, block_progress_, post_times_, messages_,
             states_, connections_);
+    if (graphs_ != nullptr) {
+      archive(*graphs_);
+    }
   }
 
  private:
   enum class WriteState : std::uint8_t {
-    kBlocked,         // Waits for a ring round, a trigger or the window.
+    kBlocked,         // Waits for a ring round, a trigger, the window or a graph.
     kAwaitingBlocks,  // Waits only for the predecessors of its block.
     kScheduled,
     kPosted,
@@ -105,6 +124,7 @@ class SendLedger {
   // Adds a released write to the schedule, if its block is ready.
   void schedule_write(std::uint32_t outgoing_index);
   void count_finished_write(std::uint32_t traffic_block, Picoseconds now);
+  void apply_graph_results(Picoseconds now);
   void update_next_post_time();
   // Fills `connections_` if it is empty.
   void ensure_connections();
@@ -120,6 +140,7 @@ class SendLedger {
   Picoseconds post_interval_end_{0};  // No write is posted earlier.
   PostSchedule schedule_;
   BlockProgress block_progress_;
+  std::unique_ptr<GraphExecutor> graphs_;  // Null if the scenario has no graph.
   LeafState* leaf_;
   NicId nic_;
   // By outgoing index. Until the post of a released write: the time of its release.

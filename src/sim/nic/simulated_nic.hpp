@@ -366,6 +366,9 @@ class BasicSimulatedNic {
 
   [[gnu::noinline]] void post_due_writes(Picoseconds now) {
     while (now >= ledger_.get_next_post_time() && host_state_ != workload::HostState::kPaused) {
+      if (ledger_.run_graph_events(now)) {
+        continue;
+      }
       const workload::PlannedWrite write = ledger_.pop_scheduled_write();
       if (host_state_ == workload::HostState::kCrashed) {
         ledger_.record_post(write, std::nullopt, now);

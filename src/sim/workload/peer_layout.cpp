@@ -80,10 +80,16 @@ std::vector<PeerEdge> draw_incast(const TrafficBlock& block, const Topology& top
 
 }  // namespace
 
-PeerLayout::PeerLayout(const TrafficBlock& block, const Topology& topology, std::uint64_t seed)
+PeerLayout::PeerLayout(const Scenario& scenario, const TrafficBlock& block,
+                       const Topology& topology, std::uint64_t seed)
     : is_ring_(block.is_ring()),
       wraps_(block.wraps),
       nics_per_host_(topology.get_config().nics_per_host) {
+  if (block.has_graph()) {
+    graph_ = std::make_shared<const GraphLayout>(scenario, block);
+    members_.assign(graph_->get_nics().begin(), graph_->get_nics().end());
+    return;
+  }
   std::vector<PeerEdge> edges;
   switch (block.pattern) {
     case TrafficPattern::kAllToAll:
@@ -102,7 +108,8 @@ PeerLayout::PeerLayout(const TrafficBlock& block, const Topology& topology, std:
     case TrafficPattern::kBroadcast:
     case TrafficPattern::kReduce:
     case TrafficPattern::kGraph:
-      throw InputError("this build cannot run graphs");
+      SPRAY_CHECK(block.has_graph());
+      break;
     case TrafficPattern::kPermutation:
       edges = draw_permutation(block, topology, seed);
       break;
@@ -170,13 +177,36 @@ std::uint32_t PeerLayout::get_edge_count(std::uint32_t member, EdgeDirection dir
     }
     return is_ring_ ? std::min(peer_count, 1U) : peer_count;
   }
+  if (graph_ != nullptr) {
+    const TransferIndexes counts = graph_->count_transfers(member);
+    return direction == EdgeDirection::kOutgoing ? counts.outgoing : counts.incoming;
+  }
   const Adjacency& adjacency = get_adjacency(direction);
   return adjacency.offsets[member + 1] - adjacency.offsets[member];
+}
+
+PeerEdge PeerLayout::get_graph_edge(graph::Rank rank, EdgeDirection direction,
+                                    std::uint32_t index) const {
+  const bool is_outgoing = direction == EdgeDirection::kOutgoing;
+  const auto [part, transfer_index] = graph_->find_write(rank, direction, index);
+  const Transfer transfer =
+      is_outgoing ? part.get_send(transfer_index) : part.get_receive(transfer_index);
+  const NodeInstance peer = graph_->find_peer_instance(part, transfer.peer);
+  const TransferPosition position = graph_->get_position(peer);
+  return {.source = members_[is_outgoing ? rank : peer.rank],
+          .destination = members_[is_outgoing ? peer.rank : rank],
+          .outgoing_index = is_outgoing ? index : position.get_outgoing_index(transfer.peer_index),
+          .incoming_index = is_outgoing ? position.get_incoming_index(transfer.peer_index) : index,
+          .position = graph_->get_instance_index(is_outgoing ? part.instance : peer),
+          .size = transfer.size};
 }
 
 PeerEdge PeerLayout::get_edge(std::uint32_t member, EdgeDirection direction,
                               std::uint32_t index) const {
   if (!has_groups()) {
+    if (graph_ != nullptr) {
+      return get_graph_edge(member, direction, index);
+    }
     const Adjacency& adjacency = get_adjacency(direction);
     return adjacency.edges[adjacency.offsets[member] + index];
   }

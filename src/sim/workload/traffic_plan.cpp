@@ -41,34 +41,29 @@ void throw_write_violation(std::uint32_t step, const PlannedWrite& write, std::s
                              format_write(step, write), problem));
 }
 
-TrafficLoad& TrafficLoad::operator+=(const TrafficLoad& other) {
-  write_count += other.write_count;
-  connection_count += other.connection_count;
-  payload_bytes += other.payload_bytes;
-  packet_count += other.packet_count;
-  return *this;
-}
-
 TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
     : scenario_(&scenario), successors_(list_successors(scenario.traffic)) {
   for (const TrafficBlock& block : scenario.traffic) {
     has_block_progress_ = has_block_progress_ || block.window != 0 || !block.predecessors.empty();
     has_omitted_blocks_ = has_omitted_blocks_ || block.step_interval != 1;
+    has_graphs_ = has_graphs_ || block.has_graph();
     const std::uint64_t seed = hash_values(scenario.seed, blocks_.size());
     const std::size_t drawing_block =
         block.is_transposed() ? block.transposed_block : blocks_.size();
-    PeerLayout layout(block, topology, compute_placement_seed(scenario.seed, drawing_block));
+    PeerLayout layout(scenario, block, topology, compute_placement_seed(scenario.seed, drawing_block));
     WriteSizes sizes(block, layout, hash_values(scenario.seed, drawing_block, DrawPurpose::kSizes));
     // A product past the limit saturates, and index_segments refuses it.
     const std::uint64_t writes_per_edge = std::min<std::uint64_t>(
         std::uint64_t{block.write_count} * block.round_count, kMaxWritesPerNic + 1);
-    blocks_.push_back({.layout = std::move(layout),
-                       .sizes = std::move(sizes),
-                       .jitter_seed = hash_values(seed, DrawPurpose::kJitter),
-                       .compute_seed = hash_values(seed, DrawPurpose::kCompute),
-                       .writes_per_edge = block.is_collective()
-                                              ? 0
-                                              : static_cast<std::uint32_t>(writes_per_edge)});
+    blocks_.push_back(
+        {.layout = std::move(layout),
+         .sizes = std::move(sizes),
+         .jitter_seed = hash_values(seed, DrawPurpose::kJitter),
+         .compute_seed = hash_values(seed, DrawPurpose::kCompute),
+         .writes_per_edge = block.is_collective() && !block.has_graph()
+                                ? 0
+                                : static_cast<std::uint32_t>(writes_per_edge),
+         .has_edge_sizes = block.pattern == TrafficPattern::kList || block.has_graph()});
   }
   index_segments(scenario.fabric.get_nic_count());
   packet_count_ = compute_total_load().packet_count;
@@ -76,6 +71,11 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
     write_count_ += get_outgoing_count(nic);
   }
   for (const Segment& segment : segments_) {
+    if (const GraphLayout* graph = find_graph_layout(segment.traffic_block)) {
+      const TransferIndexes counts = graph->count_transfers(segment.member);
+      node_instance_count_ += graph->count_instances(segment.member);
+      intra_host_transfer_count_ += counts.receive - counts.incoming;
+    }
     if (get_config(segment.traffic_block).has_internal_dependencies()) {
       awaited_write_count_ += segment.outgoing_end - segment.outgoing_begin;
     } else if (!successors_[segment.traffic_block].empty()) {
@@ -145,6 +145,22 @@ Picoseconds TrafficPlan::draw_compute_time(std::uint32_t step, NicId nic,
   return get_config(traffic_block)
       .compute.draw_duration(
           hash_values(blocks_[traffic_block].compute_seed, get_job_step(step), host));
+}
+
+Picoseconds TrafficPlan::draw_start_delay(std::uint32_t step, NicId nic,
+                                          std::uint32_t traffic_block) const {
+  const TrafficBlock& config = get_config(traffic_block);
+  Picoseconds delay{0};
+  if (config.jitter.count() != 0) {
+    const std::uint32_t host = nic / scenario_->fabric.nics_per_host;
+    delay += Picoseconds{static_cast<std::int64_t>(
+        hash_values(blocks_[traffic_block].jitter_seed, get_job_step(step), host) %
+        (config.jitter.count() + 1))};
+  }
+  if (!config.compute.is_zero()) {
+    delay += draw_compute_time(step, nic, traffic_block);
+  }
+  return delay;
 }
 
 Picoseconds TrafficPlan::draw_post_interval(std::uint32_t step, NicId nic,
@@ -218,7 +234,7 @@ std::uint32_t TrafficPlan::get_writes_per_edge(std::uint32_t traffic_block,
 
 std::uint32_t TrafficPlan::get_round_count(const PlannedWrite& write) const {
   const TrafficBlock& config = get_config(write.traffic_block);
-  return config.is_collective()
+  return blocks_[write.traffic_block].writes_per_edge == 0
              ? get_writes_per_edge(write.traffic_block,
                                    get_segment(write.destination, write.traffic_block).member)
              : config.round_count;
@@ -253,25 +269,17 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
   const std::uint32_t writes_per_edge = get_writes_per_edge(block_index, segment.member);
   const PeerEdge edge = block.layout.get_edge(segment.member, direction, index / writes_per_edge);
   const std::uint32_t ordinal = index % writes_per_edge;
-  const bool is_list = config.pattern == TrafficPattern::kList;
-
-  Picoseconds start = config.start + edge.start;
-  if (config.jitter.count() != 0) {
-    const std::uint32_t host = edge.source / scenario_->fabric.nics_per_host;
-    start += Picoseconds{static_cast<std::int64_t>(
-        hash_values(block.jitter_seed, get_job_step(step), host) % (config.jitter.count() + 1))};
-  }
-  if (!config.compute.is_zero()) {
-    start += draw_compute_time(step, edge.source, block_index);
-  }
+  const Picoseconds start =
+      config.start + edge.start + draw_start_delay(step, edge.source, block_index);
   const auto get_end_segment = [&](NicId nic, EdgeDirection own_direction) -> const Segment& {
     return block.is_aligned || direction == own_direction ? segment : get_segment(nic, block_index);
   };
   return {
       .source = edge.source,
       .destination = edge.destination,
-      .size = is_list ? edge.size
-                      : block.sizes.draw_size(get_job_step(step), block.layout, edge, ordinal),
+      .size = block.has_edge_sizes
+                  ? edge.size
+                  : block.sizes.draw_size(get_job_step(step), block.layout, edge, ordinal),
       .start = start,
       .traffic_block = block_index,
       .round = ordinal / config.write_count,
@@ -280,6 +288,7 @@ PlannedWrite TrafficPlan::describe_write(std::uint32_t step, const Segment& segm
                         edge.outgoing_index * writes_per_edge + ordinal,
       .incoming_index = get_end_segment(edge.destination, EdgeDirection::kIncoming).incoming_begin +
                         edge.incoming_index * writes_per_edge + ordinal,
+      .position = edge.position,
       .row = config.trigger_count == 0 ? nullptr : &config.listed_writes[edge.position]};
 }
 
@@ -326,6 +335,9 @@ transport::AllToAllHint TrafficPlan::get_all_to_all_hint(const PlannedWrite& wri
 TrafficLoad TrafficPlan::compute_load(const Segment& segment, EdgeDirection direction) const {
   const TrafficBlock& config = scenario_->traffic[segment.traffic_block];
   const Block& block = blocks_[segment.traffic_block];
+  if (const GraphLayout* graph = block.layout.find_graph_layout()) {
+    return graph->get_load(segment.member, direction);
+  }
   const std::uint32_t mtu = scenario_->transport.mtu;
   const std::uint32_t edge_count = block.layout.get_edge_count(segment.member, direction);
   const std::uint32_t writes_per_edge = get_writes_per_edge(segment.traffic_block, segment.member);
@@ -386,10 +398,8 @@ TrafficLoad TrafficPlan::compute_total_load() const {
 TrafficLoad TrafficPlan::compute_run_load() const {
   TrafficLoad total;
   for (const Segment& segment : segments_) {
-    const TrafficLoad load = compute_load(segment, EdgeDirection::kOutgoing);
-    const std::uint32_t step_count = count_posting_steps(segment.traffic_block);
-    total += {load.write_count * step_count, load.connection_count, load.payload_bytes * step_count,
-              load.packet_count * step_count};
+    total += compute_load(segment, EdgeDirection::kOutgoing)
+                 .repeat_writes(count_posting_steps(segment.traffic_block));
   }
   return total;
 }

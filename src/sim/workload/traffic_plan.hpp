@@ -30,6 +30,7 @@ struct PlannedWrite {
   std::uint32_t repetition;      // Below TrafficBlock::write_count.
   std::uint32_t outgoing_index;  // Among the writes of `source`.
   std::uint32_t incoming_index;  // Among the writes to `destination`.
+  std::uint32_t position;        // As in PeerEdge.
   const ListedWrite* row;        // Null unless the block is a list with triggers.
 };
 
@@ -41,15 +42,8 @@ std::string format_write(std::uint32_t step, const PlannedWrite& write);
 [[noreturn]] void throw_write_violation(std::uint32_t step, const PlannedWrite& write,
                                         std::string_view problem, Picoseconds now);
 
-// The load of one step. Where sizes are drawn or skewed, bytes and packets are expectations.
-struct TrafficLoad {
-  std::uint64_t write_count = 0;
-  std::uint64_t connection_count = 0;  // An upper bound: traffic blocks can share a connection.
-  double payload_bytes = 0.0;
-  double packet_count = 0.0;
-
-  TrafficLoad& operator+=(const TrafficLoad& other);
-};
+// Of the node instances and the transfers inside hosts of one step.
+inline constexpr std::uint64_t kMaxGraphRecordCount = 10'000'000;
 
 // The writes of a scenario, as pure functions of (seed, step, NIC). Immutable and thread-safe. Its
 // memory is proportional to the NICs of each traffic block and the list rows, not to the writes.
@@ -128,6 +122,17 @@ class TrafficPlan {
   [[nodiscard]] const TrafficBlock& get_config(std::uint32_t traffic_block) const {
     return scenario_->traffic[traffic_block];
   }
+  // Null unless the block has a graph. Its ranks are the block's members.
+  [[nodiscard]] const GraphLayout* find_graph_layout(std::uint32_t traffic_block) const {
+    return blocks_[traffic_block].layout.find_graph_layout();
+  }
+  [[nodiscard]] bool has_graphs() const { return has_graphs_; }
+  // Whether a step keeps the times of each node of its graphs.
+  [[nodiscard]] bool records_nodes() const {
+    return node_instance_count_ + intra_host_transfer_count_ <= kMaxGraphRecordCount;
+  }
+  // Of one step.
+  [[nodiscard]] std::uint64_t get_node_instance_count() const { return node_instance_count_; }
   // The blocks whose `after` names `traffic_block`.
   [[nodiscard]] std::span<const std::uint32_t> get_successors(std::uint32_t traffic_block) const {
     return successors_[traffic_block];
@@ -149,6 +154,13 @@ class TrafficPlan {
   [[nodiscard]] Picoseconds get_start(const PlannedWrite& write, Picoseconds ready_time) const {
     return write.start +
            std::max(ready_time - get_config(write.traffic_block).start, Picoseconds{0});
+  }
+  // The same for a write of `nic` without a start of its own, and for the start of a graph's rank.
+  [[nodiscard]] Picoseconds get_nic_start(std::uint32_t step, NicId nic,
+                                          std::uint32_t traffic_block,
+                                          Picoseconds ready_time) const {
+    return std::max(ready_time, get_config(traffic_block).start) +
+           draw_start_delay(step, nic, traffic_block);
   }
   // How long the host of `nic` computes before it posts the block.
   [[nodiscard]] Picoseconds draw_compute_time(std::uint32_t step, NicId nic,
@@ -176,6 +188,7 @@ class TrafficPlan {
     std::uint64_t jitter_seed;
     std::uint64_t compute_seed;
     std::uint32_t writes_per_edge;  // 0 for a collective, where it depends on the group.
+    bool has_edge_sizes;            // A list or a graph.
     // Whether all members have the same first indexes, so that no peer's segment has to be read.
     bool is_aligned = true;
   };
@@ -184,6 +197,9 @@ class TrafficPlan {
   [[nodiscard]] std::uint64_t get_job_step(std::uint32_t step) const {
     return scenario_->job.first_step + step;
   }
+  // Jitter and compute.
+  [[nodiscard]] Picoseconds draw_start_delay(std::uint32_t step, NicId nic,
+                                             std::uint32_t traffic_block) const;
   [[nodiscard]] std::uint32_t get_writes_per_edge(std::uint32_t traffic_block,
                                                   std::uint32_t member) const;
   [[nodiscard]] PlannedWrite describe_write(std::uint32_t step, const Segment& segment,
@@ -199,9 +215,12 @@ class TrafficPlan {
       std::make_shared<std::atomic<Locality>>(Locality::kUnknown);
   std::uint64_t write_count_ = 0;
   std::uint64_t awaited_write_count_ = 0;
+  std::uint64_t node_instance_count_ = 0;
+  std::uint64_t intra_host_transfer_count_ = 0;
   double packet_count_ = 0.0;
   bool has_block_progress_ = false;
   bool has_omitted_blocks_ = false;
+  bool has_graphs_ = false;
   std::vector<Block> blocks_;
   std::vector<std::vector<std::uint32_t>> successors_;  // By traffic block.
   std::vector<std::uint32_t> segment_offsets_;          // By NIC, into `segments_`.
