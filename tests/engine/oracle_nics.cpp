@@ -50,7 +50,7 @@ void OracleNics::schedule_all_timers() {
 void OracleNics::schedule_timer(NicId id, Picoseconds signal_time) {
   const nic::SimulatedNic& nic = get_nic(id);
   Picoseconds time = nic.get_next_deadline();
-  if (nic.get_endpoint().get_next_deadline() != kNever) {
+  if (!nic.is_transport_idle()) {
     for (const std::uint32_t plane : list_planes(model_->topology.get_location(id).plane_mask)) {
       time = std::min(
           time, faults_->get_next_signal_change(faults_->find_signalled_faults(get_nic_link(
