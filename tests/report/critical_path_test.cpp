@@ -32,10 +32,10 @@ RunResults run_traffic(const std::string& text) {
 Picoseconds sum_path_times(const metrics::CriticalPath& path) {
   Picoseconds sum{0};
   for (const metrics::PathBlock& block : path.blocks) {
-    const auto& [start_delay, compute, intra_host, posting, wire, latency, queueing, faults, unattributed] =
-        block.times;
-    for (const Picoseconds time :
-         {start_delay, compute, intra_host, posting, wire, latency, queueing, faults, unattributed}) {
+    const auto& [start_delay, compute, intra_host, posting, wire, latency, queueing, faults,
+                 unattributed] = block.times;
+    for (const Picoseconds time : {start_delay, compute, intra_host, posting, wire, latency,
+                                   queueing, faults, unattributed}) {
       EXPECT_GE(time, 0ns);
       sum += time;
     }

@@ -109,15 +109,15 @@ class LeafCalculator {
   // Takes the ranks of `nic` in graphs, which can end after their last writes.
   void add_ranks(NicId nic) {
     for (const workload::TrafficPlan::Segment& segment : context_.plan->get_segments(nic)) {
-    const GraphBounds* graph = bounds_->find_graph_bounds(segment.traffic_block);
-    if (graph == nullptr || !is_outgoing_) {
-      continue;
-    }
-    Block& block = blocks_[segment.traffic_block];
-    block.bound.merge({graph->rank_ends[segment.member], ResourceKind::kDependencyChain, nic});
-    if (context_.plan->get_config(segment.traffic_block).predecessors.empty()) {
-      block.start = std::min(block.start, graph->rank_starts[segment.member]);
-    }
+      const GraphBounds* graph = bounds_->find_graph_bounds(segment.traffic_block);
+      if (graph == nullptr || !is_outgoing_) {
+        continue;
+      }
+      Block& block = blocks_[segment.traffic_block];
+      block.bound.merge({graph->rank_ends[segment.member], ResourceKind::kDependencyChain, nic});
+      if (context_.plan->get_config(segment.traffic_block).predecessors.empty()) {
+        block.start = std::min(block.start, graph->rank_starts[segment.member]);
+      }
     }
   }
 

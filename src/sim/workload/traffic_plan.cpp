@@ -50,7 +50,8 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
     const std::uint64_t seed = hash_values(scenario.seed, blocks_.size());
     const std::size_t drawing_block =
         block.is_transposed() ? block.transposed_block : blocks_.size();
-    PeerLayout layout(scenario, block, topology, compute_placement_seed(scenario.seed, drawing_block));
+    PeerLayout layout(scenario, block, topology,
+                      compute_placement_seed(scenario.seed, drawing_block));
     WriteSizes sizes(block, layout, hash_values(scenario.seed, drawing_block, DrawPurpose::kSizes));
     // A product past the limit saturates, and index_segments refuses it.
     const std::uint64_t writes_per_edge = std::min<std::uint64_t>(
