@@ -123,4 +123,4 @@ A NIC's measured rate includes its pause between two rounds, so the arbiter give
 | ... only once some NIC's multiple is below 0.92 | 764, 813, 826 | 0.995, 0.78, 1.07, 8 |
 | ... below 0.8 | 826, 861, 863 | 0.998, 0.94, 1.05, 5 |
 
-It is not kept, since jobs with long pauses or windows lose what the ring gains. The commit "Reserve uplink shares for NICs that pause between short rounds" has the fourth row. A reserve in proportion to each NIC's measured duty cycle is untried.
+It is not kept, since jobs with long pauses or windows lose what the ring gains. The commit "Reserve uplink shares for NICs that pause between short rounds" has the fourth row. A [hint](chains.md) that keeps the receiver's share solved the case without a change to the arbiter.

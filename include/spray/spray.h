@@ -93,6 +93,10 @@ typedef struct spray_options {
  * timing. */
 #define SPRAY_WRITE_ROUND(round) ((round)*8U)
 #define SPRAY_MAX_ROUND 4095U
+/* A hint in place of SPRAY_WRITE_ROUND: `count` more writes of about this size, up to
+ * SPRAY_MAX_ROUND, follow to the same peer, each about a round trip after the previous one, as a
+ * ring's rounds do. It changes only timing. */
+#define SPRAY_WRITE_SUCCESSORS(count) ((count)*8U + 4U)
 
 typedef struct spray_write {
   spray_peer peer;
@@ -102,7 +106,7 @@ typedef struct spray_write {
   uint64_t size;          /* 0 to SPRAY_MAX_WRITE_SIZE. */
   uint64_t context;       /* Returned in the sender's completion. */
   uint32_t immediate;
-  uint32_t flags; /* SPRAY_WRITE_WITH_IMMEDIATE, SPRAY_WRITE_HIGH_PRIORITY, SPRAY_WRITE_ROUND. */
+  uint32_t flags; /* The SPRAY_WRITE_ flags and hints above. */
 } spray_write;
 
 typedef enum spray_completion_kind {

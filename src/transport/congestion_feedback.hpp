@@ -40,6 +40,7 @@ struct Transmission {
   std::uint32_t in_flight_count = 0;
   std::uint32_t turn_stripe_count = 1;  // Of each of the connection's turns.
   bool is_shared_start = false;  // No ACK of this burst has come, and the NIC has other peers.
+  bool is_chained = false;       // Its credit spans the pause between two writes.
 };
 
 // What the stripe tells the receiver.

@@ -90,6 +90,13 @@ inline constexpr int kWriteSizeBitCount = 37;
 inline constexpr int kBootCountBitCount = 11;
 inline constexpr std::uint32_t kBootCountMask = (1U << kBootCountBitCount) - 1;
 
+// Flags in the CompactNumber by which a receiver weighs a connection.
+struct WeightFlags {
+  static constexpr std::uint16_t kHasNextWrite = 1;    // Another is posted, or will be in a chain.
+  static constexpr std::uint16_t kIsChained = 0x8000;  // See WriteRequest::successor_count.
+  static constexpr float kMaxWeight = 0x1p31F;         // Leaves that bit clear.
+};
+
 struct DataFields {
   static constexpr std::uint64_t kWriteSizeMask = (std::uint64_t{1} << kWriteSizeBitCount) - 1;
   // This `parity_row_count` makes the members parity packets. `sequence` and `packet_index` are

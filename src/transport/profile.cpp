@@ -173,8 +173,9 @@ void Profile::derive_common_constants() {
   report_gain = 1 / report_packet_count;
   slot_time = packet_time;
 
-  max_weight = std::clamp(128 * bandwidth_delay_product, 1.0F, 0x1p24F) *
-               static_cast<float>(config.mtu + kHeaderSize);
+  max_weight = std::min(
+      std::max(128 * bandwidth_delay_product, 1.0F) * static_cast<float>(config.mtu + kHeaderSize),
+      WeightFlags::kMaxWeight);
 
   probe_interval = 4 * round_trip;
   plane_probe_interval = round_trip;

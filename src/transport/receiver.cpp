@@ -314,7 +314,9 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   }
   senders_.remove_sender(connection->sender);
   if (connection->has_incomplete_write() && backlog.weight.bits > 1) {
-    const float size = backlog.weight.decode();
+    const float size =
+        CompactNumber{static_cast<std::uint16_t>(backlog.weight.bits & ~WeightFlags::kIsChained)}
+            .decode();
     senders_.add_sender(connection->sender,
                         header.kind == PacketKind::kData
                             ? senders_.weigh_write(*nic.profile, connection->sender, header, size)

@@ -182,6 +182,7 @@ void Sender::fail_connection(NicContext& nic, std::uint32_t connection_index, Wr
   }
   connection.writes = WriteQueue(nic.profile->config.initial_sequence);
   clear_backlog(connection_index);
+  scheduler_.end_chain(connection_index);
   connection.liveness.state = ConnectionLiveness::State::kActive;
   connection.paths.has_verified_route = false;
   ++connection.incarnation;

@@ -175,9 +175,12 @@ class Sender {
     if (write.is_ordered && rounds_.uses_slots()) [[unlikely]] {
       return {};  // Its slot replaces a share.
     }
+    std::uint32_t flags = write.next != kNoIndex ? WeightFlags::kHasNextWrite : 0;
+    if (scheduler_.has_successor(connection_index)) [[unlikely]] {
+      flags = WeightFlags::kHasNextWrite | WeightFlags::kIsChained;
+    }
     return {static_cast<std::uint16_t>(
-        (scheduler_.get_advertised_size(profile, connection_index).bits & ~1U) |
-        (write.next != kNoIndex ? 1U : 0U))};
+        (scheduler_.get_advertised_size(profile, connection_index).bits & ~1U) | flags)};
   }
   // The subset of the NIC's `usable_planes` on which data may go to the peer. Never empty.
   [[nodiscard]] PlaneMask get_peer_planes(const NicContext& nic, const PeerPaths& paths,

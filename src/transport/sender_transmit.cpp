@@ -670,13 +670,14 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
       .unacknowledged_count = connection.writes.count_unacknowledged_packets(),
       .in_flight_count = connection.flight.packet_count,
       .turn_stripe_count = train_.get_length(),
-      .is_shared_start = connection.is_starting && scheduler_.get_active_count() > 1};
+      .is_shared_start = connection.is_starting && scheduler_.get_active_count() > 1,
+      .is_chained = scheduler_.is_chained(connection_index)};
   const GrantUsage usage = congestion_.visit([&](auto& controller) {
     return controller.record_transmission(profile, connection_index, transmission, opportunity.now);
   });
   header.flags |= usage.is_limited ? HeaderFlags::kIsRateLimited : std::uint8_t{0};
-  if (usage.is_finishing) {
-    header.data.weight_bits &= 1U;
+  if (usage.is_finishing && !scheduler_.has_successor(connection_index)) {
+    header.data.weight_bits &= WeightFlags::kHasNextWrite;
   }
 }
 

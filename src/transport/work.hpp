@@ -20,6 +20,7 @@ struct AllToAllHint {
 };
 
 inline constexpr std::uint32_t kMaxExchangeRound = 4095;
+inline constexpr std::uint32_t kMaxSuccessorCount = 4095;
 
 struct WriteRequest {
   NicId destination = 0;
@@ -34,6 +35,10 @@ struct WriteRequest {
   // From 1, in a pairwise exchange of about equal sizes, whose members write to ranks + 1, + 2, and
   // so on with a few writes open; otherwise 0. It affects only when the packets are sent.
   std::uint16_t exchange_round = 0;
+  // The writes that follow this one in a chain, such as a ring's later rounds. Each goes to the
+  // same peer, has about this size, and is posted about a round trip after the previous one was
+  // sent. It affects only when the packets are sent.
+  std::uint16_t successor_count = 0;
   AllToAllHint all_to_all{};
   std::uint32_t peer_boot_count = 0;  // That of the destination when it registered `key`.
 };

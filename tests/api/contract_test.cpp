@@ -99,7 +99,7 @@ TEST_F(ContractTest, HighPriorityKeepsThePostingOrderAndImpliesNoImmediate) {
   std::array writes{make_prefix_write(0, 100'000, 1), make_prefix_write(100'000, 10, 2),
                     make_prefix_write(200'000, 10, 3)};
   writes[1].flags = SPRAY_WRITE_HIGH_PRIORITY | SPRAY_WRITE_ROUND(SPRAY_MAX_ROUND);
-  writes[2].flags |= SPRAY_WRITE_HIGH_PRIORITY;
+  writes[2].flags |= SPRAY_WRITE_HIGH_PRIORITY | SPRAY_WRITE_SUCCESSORS(SPRAY_MAX_ROUND);
 
   sender_.endpoint.post_writes(writes);
 
@@ -253,7 +253,7 @@ TEST_F(ContractTest, PostsNoneOfBatchWithInvalidWrite) {
   };
   const std::array results = {
       post_with_valid_write([](spray_write& write) { write.peer = 0xfffffff0; }),
-      post_with_valid_write([](spray_write& write) { write.flags = 4; }),
+      post_with_valid_write([](spray_write& write) { write.flags = 1U << 15; }),
       post_with_valid_write([](spray_write& write) { write.source = nullptr; }),
       post_with_valid_write([](spray_write& write) { write.remote_offset = UINT64_MAX - 7; }),
       post_with_valid_write([](spray_write& write) { write.size = SPRAY_MAX_WRITE_SIZE + 1; })};

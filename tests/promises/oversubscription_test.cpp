@@ -74,6 +74,15 @@ TEST(OversubscriptionTest, AllToAllUsesTheSharesOfIdleNeighbors) {
   EXPECT_LE(find_last_completion(record), kUplinkTime / 2 * 1.1);
 }
 
+TEST(OversubscriptionTest, ShortRingRoundsKeepTheirSharesOverThePauses) {
+  const transport::Counters counters = fuzz::record_run(parse_scenario(R"(
+    fabric = { hosts = 16, spines = 8 }
+    hardware = { preset = "typical" }
+    traffic = [{ pattern = "ring", size = "1MB", rounds = 12, placement = "random" }])"))
+                                           .totals.counters;
+  EXPECT_LE(counters.retransmitted_packets, counters.data_packets / 100);
+}
+
 TEST(OversubscriptionTest, RingRoundsWithoutTrimmingDoNotRepeatTheirLosses) {
   const transport::Counters counters = fuzz::record_run(parse_scenario(R"(
     seed = 5765

@@ -51,6 +51,20 @@ TEST(UnevenTrafficTest, UnevenAllToAllFillsItsBusiestNicWithFewTrims) {
             record.totals.counters.data_packets / 200);
 }
 
+// Every ring peer is also an all-to-all peer, so the first round waits behind a long write.
+TEST(UnevenTrafficTest, AllToAllFillsThePausesOfAShortRing) {
+  const std::string all_to_all = R"({ pattern = "all-to-all", size = "2MB" })";
+  const std::string ring = R"({ pattern = "ring", size = "500kB", rounds = 24 })";
+  const auto measure_step = [](const std::string& blocks) {
+    return find_end_time(record_traffic(R"(
+      fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4 }
+      hardware = { preset = "typical" }
+      traffic = [)" + blocks + "]"));
+  };
+  EXPECT_LE(measure_step(all_to_all + "," + ring),
+            (measure_step(all_to_all) + measure_step(ring)) * 0.85);
+}
+
 // The uplinks take a quarter of each NIC's rate, so both rings can end together.
 TEST(UnevenTrafficTest, TrafficInsideALeafTakesWhatOversubscribedUplinksLeave) {
   const std::string_view text = R"(

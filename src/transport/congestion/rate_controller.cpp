@@ -4,6 +4,15 @@
 
 namespace spray::transport {
 
+// Takes the `load` of chains in a sample of `round_trip_count`, and returns what they left unused
+// of their mean. The other flows must not fill a pause, since their grants would outlast it. The
+// mean falls slowly, because a late write is usually followed by several.
+float RateController::estimate_paused_load(float load, float round_trip_count) {
+  const float gain = round_trip_count / (load > mean_chained_load_ ? 4.0F : 16.0F);
+  mean_chained_load_ += (load - mean_chained_load_) * std::min(gain, 0.5F);
+  return std::max(mean_chained_load_ - load, 0.0F);
+}
+
 void RateController::update_multiple(const Profile& profile, const Bottleneck& bottleneck,
                                      Picoseconds now) {
   // The parts of each error that one response time corrects.
@@ -33,7 +42,9 @@ void RateController::update_multiple(const Profile& profile, const Bottleneck& b
   mean_short_write_load_ += (std::min(short_write_load, 1.0F) - mean_short_write_load_) *
                             std::min(duration / (4 * round_trip), 0.5F);
   const float headroom = std::min(mean_short_write_load_ / 2, kMaxHeadroom);
-  const float load = rate / bottleneck.capacity + headroom;
+  const float load = rate / bottleneck.capacity + headroom +
+                     estimate_paused_load(sample.chained_size / duration / bottleneck.capacity,
+                                          duration / round_trip);
   const float limited_share = sample.limited_size / std::max(sample.offered_size, 1.0F);
   smoothed_rate_ = is_limiting_ ? rate : smoothed_rate_ + (rate - smoothed_rate_) / 4;
   is_limiting_ = 2 * limited_share > 1;

@@ -22,7 +22,7 @@ class RateController {
     sample_ = {.start_time = now};
     multiple_ = base_multiple_ = std::min(base_multiple_, 1.0F);
     is_limiting_ = true;
-    mean_short_write_load_ = 0;
+    mean_short_write_load_ = mean_chained_load_ = 0;
   }
 
   // `is_limited`: the stripe's flow would have sent it earlier without the pacing.
@@ -33,6 +33,8 @@ class RateController {
   }
   // That stripe had no share, and its whole write takes less than a round trip.
   void record_short_write(float wire_size) { sample_.short_write_size += wire_size; }
+  // That stripe belongs to a chain, which keeps its share over its pauses.
+  void record_chained_write(float wire_size) { sample_.chained_size += wire_size; }
   // `marked_count` and `dropped_count` are disjoint parts of `packet_count`.
   void record_outcomes(std::uint32_t packet_count, std::uint32_t marked_count,
                        std::uint32_t dropped_count) {
@@ -62,17 +64,21 @@ class RateController {
     float offered_size = 0;
     float limited_size = 0;
     float short_write_size = 0;
+    float chained_size = 0;
     std::uint32_t stripe_count = 0;
     std::uint32_t packet_count = 0;
     std::uint32_t marked_count = 0;
     std::uint32_t dropped_count = 0;
   };
 
+  [[nodiscard]] float estimate_paused_load(float load, float round_trip_count);
+
   Sample sample_;
   float multiple_ = 1;
   float base_multiple_ = 1;  // Before the reduction that drains the queue.
   float smoothed_rate_ = 0;
   float mean_short_write_load_ = 0;
+  float mean_chained_load_ = 0;
   bool is_limiting_ = true;  // Most of the latest sample was limited.
 };
 

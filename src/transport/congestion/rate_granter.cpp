@@ -58,8 +58,10 @@ void RateGranter::record_stripe(const NicContext& nic, const Entry& entry,
   const bool has_share =
       has_slot || (entry.share.is_active && !entry.is_finishing) || has_many_senders(*nic.profile);
   controller_.record_stripe(size, (header.flags & HeaderFlags::kIsRateLimited) != 0);
-  if (!has_share &&
-      is_short_write(*nic.profile, nic.profile->count_packets(header.data.write_size))) {
+  if ((header.data.weight_bits & WeightFlags::kIsChained) != 0) [[unlikely]] {
+    controller_.record_chained_write(size);
+  } else if (!has_share &&
+             is_short_write(*nic.profile, nic.profile->count_packets(header.data.write_size))) {
     controller_.record_short_write(size);
   }
 }

@@ -56,16 +56,22 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
   const float min_size = hint.group_size != 0 && entry.share.is_active
                              ? std::min(entry.posted_size.decode() + wire_size, 2 * entry.backlog)
                              : std::min(entry.posted_size.decode(), unacknowledged_size);
+  const bool continues_chain = entry.has_successor;
+  const float chain_size = record_chain(entry, request.successor_count, wire_size);
   entry.posted_size = CompactNumber::encode(
-      std::min(std::max({entry.backlog, min_size, kept_size}), profile.max_weight));
+      std::min(std::max({entry.backlog, min_size, kept_size, chain_size}), profile.max_weight));
   const float earlier_weight =
       entry.state == State::kQueued ? entry.share.size.decode() : shares_.get_size_sum();
   const bool was_high_priority = entry.share.is_high_priority;
-  shares_.set_size(entry.share, entry.posted_size.decode(), priority, collective_.unposted_count);
+  shares_.set_size(
+      entry.share,
+      std::min(entry.posted_size.decode(), entry.is_chained ? entry.backlog : profile.max_weight),
+      priority, collective_.unposted_count);
   has_stale_keys_ =
       has_stale_keys_ ||
       (shares_.get_count() > 1 && entry.share.size.decode() >= 2 * earlier_weight) ||
-      (entry.state == State::kQueued && entry.share.is_high_priority != was_high_priority);
+      (entry.state == State::kQueued && (entry.share.is_high_priority != was_high_priority ||
+                                         (entry.is_chained && !continues_chain)));
   collective_.max_size_sum = std::max(collective_.max_size_sum, shares_.get_size_sum());
   if (hint.group_size != 0) {
     collective_.interval = std::max(collective_.interval, compute_interval(entry));
@@ -74,6 +80,12 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
     }
   }
   if (entry.state != State::kIdle) {
+    return;
+  }
+  // A chain makes up the turns of its pause, up to a round trip of them.
+  if (continues_chain) {
+    queue_with_credit(index,
+                      profile.bandwidth_delay_product / static_cast<float>(profile.stripe_size));
     return;
   }
   // NICs that serve their peers in cyclic order, each from its own id, do not converge on one
@@ -93,6 +105,17 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
   ++scheduled_count_;
   entry.state = State::kQueued;
   queue_.push(key, index);
+}
+
+// Returns the least posted size for the chain of a write of `wire_size` bytes, or 0 if it has none.
+float Scheduler::record_chain(Entry& entry, std::uint32_t successor_count, float wire_size) {
+  const float earlier_size = entry.has_successor ? entry.posted_size.decode() : 0;
+  entry.is_chained = entry.has_successor || successor_count != 0;
+  entry.has_successor = successor_count != 0;
+  return entry.is_chained
+             ? std::max(earlier_size,
+                        entry.backlog + wire_size * static_cast<float>(successor_count))
+             : 0;
 }
 
 // The least posted size of `entry` after a post of `wire_size` bytes. The other connections' sizes
@@ -119,17 +142,15 @@ void Scheduler::set_priority(std::uint32_t index, Priority priority) {
   }
 }
 
-void Scheduler::queue_connection(std::uint32_t index) {
+void Scheduler::queue_with_credit(std::uint32_t index, float max_turn_count) {
   Entry& entry = entries_[index];
   scheduled_count_ += entry.state == State::kIdle ? 1 : 0;
-  // A connection makes up this many turns. With more, it would stop the others for long.
-  constexpr float kMaxCreditTurnCount = 4;
   const float interval = compute_interval(entry);
   const auto lag =
       static_cast<float>(compute_distance(entry.key, static_cast<std::uint32_t>(virtual_time_)));
   const std::uint64_t key =
       virtual_time_ - convert_to_key(std::clamp(lag, entry.share.is_active ? -interval : 0,
-                                                kMaxCreditTurnCount * interval));
+                                                max_turn_count * interval));
   entry.state = State::kQueued;
   queue_.push(key, index);
 }
@@ -186,7 +207,9 @@ std::uint32_t Scheduler::remove_first(State state) {
 // order.
 void Scheduler::update_share(Entry& entry) {
   float size = entry.posted_size.decode();
-  if (collective_.start_time == 0) {
+  if (entry.is_chained) [[unlikely]] {
+    size = entry.share.size.decode();
+  } else if (collective_.start_time == 0) {
     size = std::min(size, 3 * entry.backlog);
   } else if (!collective_.is_paced && collective_.unposted_count == 0) {
     // The sizes leave the sum in the last round, but its turns are as dense as those of any other.
@@ -202,8 +225,9 @@ void Scheduler::update_share(Entry& entry) {
 float Scheduler::compute_interval(const Entry& entry) const {
   constexpr float kVirtualTimeScale = 0x1p30F;
   const float packet_size = entry.packet_size.decode();
+  const float min_weight = entry.is_chained ? entry.posted_size.decode() : 0;
   return kVirtualTimeScale * packet_size /
-         std::max(shares_.get_weight(entry.share), kMaxStripeSize * packet_size);
+         std::max({shares_.get_weight(entry.share), min_weight, kMaxStripeSize * packet_size});
 }
 
 // After a much larger write, the next turn of a light connection is far off.

@@ -47,6 +47,9 @@ class Scheduler {
     shares_.remove(entries_[index].share);
   }
 
+  // The connection has failed, so its next write is no successor.
+  void end_chain(std::uint32_t index) { entries_[index].has_successor = false; }
+
   // Queues the connections whose wait has ended.
   void advance_time(Picoseconds now) {
     if (old_backlog_share_ != 1) {
@@ -64,7 +67,11 @@ class Scheduler {
     }
   }
   // Ends the state kIdle or kWaiting.
-  void queue_connection(std::uint32_t index);
+  void queue_connection(std::uint32_t index) {
+    // A connection makes up this many turns. With more, it would stop the others for long.
+    constexpr float kMaxCreditTurnCount = 4;
+    queue_with_credit(index, kMaxCreditTurnCount);
+  }
   // A connection in the state kWaiting is queued no later than `time`.
   void shorten_wait(std::uint32_t index, Picoseconds time) { waiting_.push(time, index); }
 
@@ -107,7 +114,7 @@ class Scheduler {
   [[nodiscard]] float compute_initial_window(const Profile& profile, std::uint32_t index) const {
     const Entry& entry = entries_[index];
     const float share = get_share(index);
-    return entry.share.is_raised
+    return entry.share.is_raised && !entry.is_chained
                ? std::max(share * profile.bandwidth_delay_product / 2,
                           profile.max_window * entry.share.size.decode() / shares_.get_size_sum())
                : share * profile.max_window;
@@ -119,7 +126,18 @@ class Scheduler {
                : 0;
   }
   [[nodiscard]] float get_share(std::uint32_t index) const {
-    return shares_.get_share(entries_[index].share);
+    const Entry& entry = entries_[index];
+    const float share = shares_.get_share(entry.share);
+    if (entry.is_chained && entry.share.is_active) [[unlikely]] {
+      const float size = entry.posted_size.decode();
+      return std::max(share, size / (size + shares_.get_size_sum() - entry.share.size.decode()));
+    }
+    return share;
+  }
+  [[nodiscard]] bool is_chained(std::uint32_t index) const { return entries_[index].is_chained; }
+  // Whether the chain of its latest write continues.
+  [[nodiscard]] bool has_successor(std::uint32_t index) const {
+    return entries_[index].has_successor;
   }
   // Connections that are not in the state kIdle.
   [[nodiscard]] std::uint32_t get_scheduled_count() const { return scheduled_count_; }
@@ -157,7 +175,11 @@ class Scheduler {
     CompactNumber posted_size{};
     CompactNumber packet_size{};  // The mean of the latest turn, on the wire.
     [[no_unique_address]] ShareTable::Entry share;
-    State state = State::kIdle;
+    State state : 2 = State::kIdle;
+    // The latest write is in a chain. `posted_size` is then that of the whole chain, and sets the
+    // interval of the turns. `share` has only the backlog, so that a pause changes no other weight.
+    bool is_chained : 1 = false;
+    bool has_successor : 1 = false;
   };
 
   // The all-to-all whose writes are being posted.
@@ -177,6 +199,9 @@ class Scheduler {
     entry.backlog = backlog;
   }
   [[nodiscard]] float compute_kept_size(const Entry& entry, float wire_size, bool has_hint) const;
+  [[nodiscard]] static float record_chain(Entry& entry, std::uint32_t successor_count,
+                                          float wire_size);
+  void queue_with_credit(std::uint32_t index, float max_turn_count);
   void update_share(Entry& entry);
   [[nodiscard]] bool is_deferred(const Entry& entry) const;
   [[gnu::noinline]] void resume_deferred_connections(std::uint32_t peer_count);

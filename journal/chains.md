@@ -1,0 +1,47 @@
+# Chains of dependent writes
+
+## Problem
+
+A 16 MB all-reduce of 16 ranks beside an all-to-all took the sum of their times, 1,242 us for an ideal 920, although the ring leaves its ports idle for half of each round.
+A ring of 1 MB rounds at 4:1 took 885 us for an ideal 660, and trimmed a tenth of its packets.
+
+The first cause was not the share. Every ring peer was also an all-to-all peer, so round 1 waited on its connection behind a write that ended with all the others, at 630 us. One such NIC stalls a whole ring.
+At 4:1 a receiver forgot its sender between two rounds. Its share of the leaf's links went to the others, and the next round returned at a grant that no longer fitted.
+
+## Why a hint
+
+A sender can recognize a recurring connection from its second round on. Round 1 looks like any short write, and takes 270 to 630 us at the minimum share. Serving short writes first would break the order of uneven all-to-alls.
+A count of the writes that follow gives the chain's size, so the existing rule applies: shares in proportion to sizes.
+
+## Each part by itself
+
+The all-reduce beside the all-to-all, seed 1, in us. The rows come from successive prototypes.
+
+| Design | Time | Trimmed |
+| --- | ---: | ---: |
+| No hint | 1,248 | 0 |
+| The chain's weight at the sender; the receiver's share is released after each write | 1,155 | 0.6% |
+| ... and is kept | 1,150 | 0.9% |
+| ... and the receiver counts the chain's mean load in its pauses (chosen) | 1,049 | 0 |
+| Without the credit of turns, at 1.5 times the weight | 1,094 | 0 |
+| A mean load that falls as fast as it rises | 1,082 | 0 |
+
+On 40 random oversubscribed rings of 128 KB to 1.5 MB, over the time without the hint:
+
+| Design | Geometric mean | Over 1.03 |
+| --- | ---: | ---: |
+| The receiver keeps the share; no further credit for the grant | 0.991 | 10 |
+| ... with credit for one round trip (chosen) | 0.971 | 0 |
+| ... for two | 0.980 | 2 |
+| The sender also keeps its demand at the arbiter, and its uplink pacer has credit | 0.970 | 2 |
+| ... without that credit | 0.989 | 8 |
+
+Seeds that no choice was made on: 60 rings beside other traffic take 0.962 of the earlier time (best 0.78, worst 1.05), and 40 oversubscribed rings 0.951 (0.78, 1.05), with 0.1% retransmissions instead of 1.6%.
+The two cases take 1,053 and 771 us at worst. 40 rings alone at 1:1 are unchanged. The simulator tests one bit at each end for each stripe, and a connection has no further byte.
+
+## Wrong guesses
+
+- **The chain's weight belongs in the sender's `ShareTable`.** The all-to-all's catching up scales with the sum of the sizes, so its weights tripled and cancelled the gain.
+- **A larger share is better.** At twice the weight the bursts overflowed the receiver, the ring stalled, and the all-to-all grew into the stall: 1,150 us.
+- **A lower queue target makes room for the bursts.** It changed nothing. The multiple rose in each pause, because the load was below 1.
+- **Chains of writes above two BDP should have no hint,** since their pauses are short. A short chain then starved a long one, by up to 7%. The hint gains about nothing for them, and the worst of 120 runs lost 11%.
