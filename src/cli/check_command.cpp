@@ -6,6 +6,7 @@
 #include "cli/local_run.hpp"
 #include "cli/scenario_options.hpp"
 #include "report/derived_metrics.hpp"
+#include "scenario/graph/graph.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/writer.hpp"
 #include "sim/engine/estimate.hpp"
@@ -109,6 +110,12 @@ void print_lists(const std::vector<TrafficBlock>& blocks) {
       print_row(fmt::format("traffic {}", index),
                 fmt::format("a list of {} writes, which starts with",
                             format_count(block.listed_writes.size())));
+    }
+    if (block.pattern == TrafficPattern::kGraph) {
+      print_row(fmt::format("traffic {}", index),
+                fmt::format("a graph of {} ranks, {} on each of hosts {}",
+                            format_count(block.graph->get_rank_count()), block.ranks_per_host,
+                            block.hosts.format_ranges()));
     }
     for (const ListedWrite& write : block.list_preview.rows) {
       print_row("",

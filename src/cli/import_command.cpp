@@ -38,7 +38,7 @@ class ImportCommand : public Command {
          .is_required = true},
         {.name = "--overwrite", .target = &overwrites_, .help = "Replace existing output files"},
         {.name = "--gpus-per-host",
-         .target = &layout_.gpus_per_host,
+         .target = &gpus_per_host_,
          .value_name = "N",
          .help = "GPUs of a host, each with one NIC (default: 8)",
          .min = 1,
@@ -89,30 +89,12 @@ class ImportCommand : public Command {
 
   ExitStatus execute() override {
     parse_options();
-    if (format_ == "aicb") {
-      aicb_options_.gpus_per_host = layout_.gpus_per_host;
-      if (layout_.intra_host_rate != 0) {
-        aicb_options_.intra_host_rate = layout_.intra_host_rate;
-      }
-      check_output_paths({});
-      const aicb::ImportResult result = aicb::convert_workload(
-          aicb::parse_workload(read_text_file(input_path_, aicb::kMaxWorkloadFileSize),
-                               input_path_.string()),
-          aicb_options_);
-      write_output(output_path_, result.scenario_text);
-      fmt::print("Wrote {}\n", output_path_.string());
-      if (result.block_count == 0) {
-        fmt::print(stderr,
-                   "warning: no collective leaves its host, so the scenario has no traffic; a "
-                   "lower --gpus-per-host puts them on the fabric\n");
-      }
-      return ExitStatus::kSuccess;
-    }
     const std::filesystem::path graph_path = make_graph_path();
     check_output_paths(graph_path);
     const trace::ConvertedTrace result = convert_input();
     const graph::Graph& graph = result.graph;
-    layout_.gpus_per_host = std::min(layout_.gpus_per_host, graph.get_rank_count());
+    layout_.gpus_per_host =
+        std::min(gpus_per_host_.value_or(layout_.gpus_per_host), graph.get_rank_count());
     // The scenario comes last, so that it never names a graph that does not exist.
     write_output(graph_path, graph::format_graph(graph));
     if (!node_map_path_.empty()) {
@@ -221,6 +203,14 @@ class ImportCommand : public Command {
   }
 
   trace::ConvertedTrace convert_input() {
+    if (format_ == "aicb") {
+      aicb::ImportResult result = aicb::convert_workload(
+          aicb::parse_workload(read_text_file(input_path_, aicb::kMaxWorkloadFileSize),
+                               input_path_.string()),
+          aicb_options_);
+      description_ = result.description;
+      return {std::move(result.graph), {}, {}};
+    }
     const bool maps_nodes = !node_map_path_.empty();
     if (format_ == "chakra") {
       description_ = "Imported from a Chakra execution trace.";
@@ -235,8 +225,12 @@ class ImportCommand : public Command {
       throw_option_error("--time-unit", time_unit_, "expected ns, us or ps");
     }
     description_ = "Imported from a GOAL schedule.";
-    return trace::convert_trace(
-        trace::read_goal_file(input_path_, trace::kGoalTimeUnits.at(unit_index)), maps_nodes);
+    trace::Trace schedule =
+        trace::read_goal_file(input_path_, trace::kGoalTimeUnits.at(unit_index));
+    if (schedule.has_host_ranks) {
+      layout_.gpus_per_host = 1;
+    }
+    return trace::convert_trace(std::move(schedule), maps_nodes);
   }
 
   void write_output(const std::filesystem::path& path, std::string_view contents) const {
@@ -260,6 +254,7 @@ class ImportCommand : public Command {
   std::string rows_;
   std::string flops_;
   std::string time_unit_;
+  std::optional<std::uint32_t> gpus_per_host_;
   GpuLayout layout_;
   aicb::ImportOptions aicb_options_;
   chakra::ReadOptions chakra_options_;

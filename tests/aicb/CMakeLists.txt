@@ -1,1 +1,1 @@
-spray_add_sequential_test(aicb spray_aicb spray_workload)
+spray_add_sequential_test(aicb spray_aicb)

@@ -1,18 +1,19 @@
 #include "scenario/aicb/converter.hpp"
 
+#include <fmt/core.h>
+
 #include <map>
 
+#include "scenario/graph/collective_schedule.hpp"
+#include "scenario/graph/graph_file.hpp"
 #include "scenario/scenario_testing.hpp"
-#include "sim/workload/traffic_plan.hpp"
 
 namespace spray::aicb {
 namespace {
 
-using namespace std::chrono_literals;
 using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
-using testing::IsEmpty;
 using testing::Pair;
 
 std::string make_file(const std::string& keys, const std::vector<std::string>& rows) {
@@ -24,103 +25,137 @@ std::string make_file(const std::string& keys, const std::vector<std::string>& r
   return text;
 }
 
-Scenario import_text(const std::string& text, const ImportOptions& options = {}) {
-  return parse_scenario(convert_workload(parse_workload(text, "model.txt"), options).scenario_text);
+graph::Graph import_text(const std::string& text, const ImportOptions& options = {}) {
+  return convert_workload(parse_workload(text, "model.txt"), options).graph;
 }
 
-// The bytes that `nic` sends to each peer in one block.
-std::map<NicId, std::uint64_t> sum_sizes(const Scenario& scenario, std::uint32_t traffic_block,
-                                         NicId nic) {
-  const Topology topology(scenario.fabric);
-  const workload::TrafficPlan plan(scenario, topology);
-  std::vector<workload::PlannedWrite> writes;
-  plan.list_writes(0, plan.get_segment(nic, traffic_block), workload::EdgeDirection::kOutgoing,
-                   writes);
-  std::map<NicId, std::uint64_t> sizes;
-  for (const workload::PlannedWrite& write : writes) {
-    sizes[write.destination] += write.size;
+// The destination and the bytes of each node in which `rank` sends to another host, in order.
+std::vector<std::pair<graph::Rank, std::uint64_t>> list_sizes(const graph::Graph& graph,
+                                                              graph::Rank rank,
+                                                              std::uint32_t gpus_per_host = 8) {
+  std::vector<std::pair<graph::Rank, std::uint64_t>> result;
+  for (graph::NodeIndex node = 0; node < graph.get_program(rank).get_node_count(); ++node) {
+    const graph::Operation& operation = *graph.get_program(rank).get_node(node).operation;
+    if (!operation.is_communication()) {
+      continue;
+    }
+    const auto [communicator, member] = graph.get_bindings(rank)[operation.slot];
+    const std::span<const graph::Member> members = graph.get_members(communicator);
+    const CollectiveSchedule schedule(operation.collective,
+                                      static_cast<std::uint32_t>(members.size()),
+                                      graph.count_members_per_host(communicator, gpus_per_host));
+    std::map<graph::Rank, std::uint64_t> sizes;
+    for (std::uint32_t index = schedule.count_local_transfers();
+         index < schedule.count_sends(member); ++index) {
+      const Transfer send = schedule.get_send(member, index);
+      sizes[members[send.peer].rank] += send.size;
+    }
+    result.insert(result.end(), sizes.begin(), sizes.end());
   }
-  return sizes;
+  return result;
 }
 
-// The destination and the bytes of each block in which `nic` sends any, in the scenario's order.
-std::vector<std::pair<NicId, std::uint64_t>> list_sizes(const Scenario& scenario, NicId nic) {
-  std::vector<std::pair<NicId, std::uint64_t>> sizes;
-  for (std::uint32_t block = 0; block < scenario.traffic.size(); ++block) {
-    if (scenario.traffic[block].hosts.contains(nic / scenario.fabric.nics_per_host)) {
-      std::ranges::copy_if(sum_sizes(scenario, block, nic), std::back_inserter(sizes),
-                           [](const auto& size) { return size.second != 0; });
+// The compute times of `rank` in nanoseconds, which name its tasks.
+std::vector<std::int64_t> list_compute_times(const graph::Graph& graph, graph::Rank rank) {
+  std::vector<std::int64_t> times;
+  for (graph::NodeIndex node = 0; node < graph.get_program(rank).get_node_count(); ++node) {
+    if (const graph::Operation* operation = graph.get_program(rank).get_node(node).operation;
+        !operation->is_communication()) {
+      times.push_back(operation->duration / std::chrono::nanoseconds{1});
     }
   }
-  return sizes;
+  return times;
+}
+
+// One GPU for each stage. Row r takes 100 + r ns forward and 200 + r ns backward.
+std::string make_pipeline(int stage_count, int virtual_stage_count, int microbatch_count) {
+  std::vector<std::string> rows;
+  for (int row = 0; row < virtual_stage_count * microbatch_count; ++row) {
+    rows.push_back(fmt::format("a -1 {} NONE 0 {} NONE 0 0 NONE 0 0", 100 + row, 200 + row));
+  }
+  return make_file(fmt::format("1 pp: {0} vpp: {1} ga: {2} all_gpus: {0} pp_comm: 8", stage_count,
+                               virtual_stage_count, microbatch_count),
+                   rows);
 }
 
 TEST(ConverterTest, KeepsTheOrderTheComputeTimesAndTheOverlap) {
-  const Scenario scenario = import_text(
+  const graph::Graph graph = import_text(
       make_file("16 all_gpus: 32", {"a -1 1000 ALLGATHER 800 2000 NONE 0 3000 ALLREDUCE 64 7",
                                     "b -1 10 NONE 0 20 REDUCESCATTER 1600 30 ALLREDUCE 128 5"}));
-  std::vector<std::string> names;
-  std::vector<Picoseconds> compute_times;
-  std::vector<std::vector<std::uint32_t>> predecessors;
-  for (const TrafficBlock& block : scenario.traffic) {
-    names.push_back(block.name);
-    compute_times.push_back(block.compute.max);
-    predecessors.push_back(block.predecessors);
-  }
 
-  EXPECT_THAT(names, ElementsAre("a-1-forward", "b-2-input-gradient", "b-2-weight-gradient",
-                                 "a-1-weight-gradient"));
-  EXPECT_THAT(compute_times, ElementsAre(1000ns, 7ns + 10ns + 20ns, 5ns + 30ns, 35ns + 5000ns));
-  // Nothing waits for a weight gradient.
-  EXPECT_THAT(predecessors, ElementsAre(IsEmpty(), ElementsAre(0), ElementsAre(1), ElementsAre(1)));
+  // Only the next collective of its group waits for a weight gradient.
+  EXPECT_THAT(graph::format_graph(graph), HasSubstr(R"({
+  compute 1us
+  all-gather 800B slot 0 after 1
+  compute 37ns after 1
+  reduce-scatter 1600B slot 0 after 1
+  compute 35ns after 1
+  all-reduce 128B slot 1 after 1
+  compute 5us after 2
+  all-reduce 64B slot 1 after 1 2
+})"));
   // 15 / 16 of the buffer leaves the host, over 8 NICs; 93.75 is rounded up.
-  EXPECT_THAT(sum_sizes(scenario, 0, 3), ElementsAre(Pair(11, 94)));
-  EXPECT_THAT(sum_sizes(scenario, 2, 3), ElementsAre(Pair(19, 128)));
+  EXPECT_THAT(list_sizes(graph, 3),
+              ElementsAre(Pair(11, 94), Pair(11, 187), Pair(19, 128), Pair(19, 64)));
 }
 
 TEST(ConverterTest, BuildsTheGroupsOfEachParallelism) {
   // Three stages of 32 GPUs. GPU 33 is in the second.
-  const Scenario scenario =
+  const graph::Graph graph =
       import_text(make_file("2 ep: 8 pp: 3 vpp: 1 ga: 1 all_gpus: 96 pp_comm 500",
                             {"a -1 0 ALLTOALL_EP 800 0 ALLREDUCE 999 0 ALLGATHER 1600 0",
                              "b -1 0 NONE 0 0 NONE 0 0 REDUCESCATTER_DP_EP 3200 0"}));
 
-  EXPECT_THAT(list_sizes(scenario, 33),
+  EXPECT_THAT(list_sizes(graph, 33),
               ElementsAre(Pair(41, 4 * 800 / 8), Pair(65, 500), Pair(49, 3200 / 2),
                           Pair(41, 1600 * 15 / 16 / 4), Pair(1, 500)));
-  EXPECT_THAT(list_sizes(scenario, 57), Contains(Pair(33, 1600 * 15 / 16 / 4)));
+  EXPECT_THAT(list_sizes(graph, 57), Contains(Pair(33, 1600 * 15 / 16 / 4)));
 }
 
-TEST(ConverterTest, TheStagesOfALargePipelineShareBlocks) {
-  const std::vector<std::string> rows(24 * 16,
+TEST(ConverterTest, ALargePipelineHasOneShortProgramForEachStage) {
+  const std::vector<std::string> rows(32 * 16,
                                       "a -1 9 ALLTOALL_EP 800 9 ALLTOALL_EP 800 0 NONE 0 0");
-  const Scenario scenario =
-      import_text(make_file("8 ep: 4 pp: 16 vpp: 8 ga: 24 all_gpus: 49152 pp_comm: 500", rows));
+  const graph::Graph graph =
+      import_text(make_file("8 ep: 4 pp: 16 vpp: 8 ga: 32 all_gpus: 49152 pp_comm: 500", rows));
 
-  // Each stage has 768 collectives and about 384 transfers, in 192 + 15 slots of each pass.
-  EXPECT_NEAR(static_cast<double>(scenario.traffic.size()), (768 + 384) * 207.0 / 192, 10);
+  EXPECT_EQ(graph.get_programs().size(), 16U);
+  const graph::Program& program = graph.get_program(20'000);
+  EXPECT_EQ(program.get_node_count(), 2 * 256 * 6U);
+  EXPECT_LT(program.get_sections().back().first_stored, 60U);
 }
 
-TEST(ConverterTest, AnAllReduceSendsTheBytesOfARingThroughAllRanks) {
-  const std::string text =
-      make_file("2 all_gpus: 16", {"a -1 0 NONE 0 0 NONE 0 0 ALLREDUCE 8388608 0"});
-  for (const std::uint32_t gpus_per_host : {2, 4, 8}) {
-    ImportOptions options;
-    options.gpus_per_host = gpus_per_host;
-    // 2 (n - 1) / n of the buffer leaves each host, over the NICs that the group of 8 has there.
-    const double expected_size = 8388608 * 2.0 * 7 / 8 / (gpus_per_host / 2.0);
-    const std::uint64_t size = sum_sizes(import_text(text, options), 0, 0).at(gpus_per_host);
-    EXPECT_NEAR(static_cast<double>(size), expected_size, 4.0);  // Chunks are whole bytes.
+TEST(ConverterTest, StagesAlternateForwardAndBackwardTasksAfterTheirWarmup) {
+  EXPECT_THAT(list_compute_times(import_text(make_pipeline(4, 1, 4)), 1),
+              ElementsAre(100, 101, 102, 200, 103, 201, 202, 203));
+  // A batch of microbatches passes each virtual stage in turn.
+  EXPECT_THAT(list_compute_times(import_text(make_pipeline(3, 2, 3)), 1),
+              ElementsAre(100, 102, 104, 101, 103, 105, 201, 203, 205, 200, 202, 204));
+  EXPECT_THAT(list_compute_times(import_text(make_pipeline(2, 2, 4)), 1),
+              ElementsAre(100, 102, 101 + 201, 103 + 203, 104, 200, 106, 202, 105 + 205, 107 + 207,
+                          204, 206));
+}
+
+TEST(ConverterTest, NoPipelineShapeOrRowSelectionDeadlocks) {
+  for (int stage_count = 2; stage_count <= 6; ++stage_count) {
+    for (int virtual_stage_count = 1; virtual_stage_count <= 4; ++virtual_stage_count) {
+      for (int microbatch_count = 2; microbatch_count <= 14; ++microbatch_count) {
+        const std::string text = make_pipeline(stage_count, virtual_stage_count, microbatch_count);
+        EXPECT_NO_THROW(import_text(text));
+        EXPECT_NO_THROW(import_text(text, {.gpu_count = {}, .rows = {2, 7}}));
+      }
+    }
   }
 }
 
-TEST(ConverterTest, TrafficInsideAHostCanCountAsCompute) {
-  const std::string text = make_file("8", {"a -1 0 ALLREDUCE 8000000 0 NONE 0 0 ALLREDUCE 8 0"});
-  ImportOptions options;
-  options.gpu_count = 16;
-  EXPECT_EQ(import_text(text, options).traffic.at(0).compute.max, 0us);
-  options.intra_host_rate = 800'000'000'000;
-  EXPECT_EQ(import_text(text, options).traffic.at(0).compute.max, 140us);
+TEST(ConverterTest, AnAllReduceSendsTheBytesOfARingThroughAllRanks) {
+  const graph::Graph graph =
+      import_text(make_file("2 all_gpus: 16", {"a -1 0 NONE 0 0 NONE 0 0 ALLREDUCE 8388608 0"}));
+  for (const std::uint32_t gpus_per_host : {2, 4, 8}) {
+    // 2 (n - 1) / n of the buffer leaves each host, over the NICs that the group of 8 has there.
+    const double expected_size = 8388608 * 2.0 * 7 / 8 / (gpus_per_host / 2.0);
+    const std::uint64_t size = list_sizes(graph, 0, gpus_per_host).at(0).second;
+    EXPECT_NEAR(static_cast<double>(size), expected_size, 4.0);  // Chunks are whole bytes.
+  }
 }
 
 TEST(ConverterTest, AcceptsFilesAsUsersSaveThem) {
@@ -147,9 +182,8 @@ TEST(ConverterTest, RefusesWhatItCannotHonourByLine) {
        "3: the forward compute time"},
       {make_file("8 all_gpus: 16", {"a -1 0 NONE 0 0 GATHER 8 0 NONE 0 0"}),
        "3: the input gradient collective"},
-      {make_file("16 all_gpus: 16", {"a -1 0 BROADCAST 8 0 NONE 0 0 NONE 0 0"}),
-       "3: a BROADCAST between hosts"},
-      {make_file("3 all_gpus: 24", {row}), "3: tensor-parallel groups of 3 GPUs"}};
+      {make_file("16 all_gpus: 16", {"a -1 0 ALLTOALL 1e12 0 NONE 0 0 NONE 0 0"}),
+       " rank 0, line 3 (all-to-all of 1TB): needs writes above"}};
   for (const auto& entry : cases) {
     EXPECT_THAT(test::capture_input_error([&] { import_text(entry.first); }),
                 HasSubstr("model.txt:" + entry.second));

@@ -25,7 +25,7 @@ class ImportTest(CliTestCase):
         # Each of 8 data-parallel groups passes every byte over 3 hops.
         self.assertEqual(summary["writes"]["ok_bytes"], 8 * 3 * 1_000_001)
         self.assertEqual(summary["steps"][0]["critical_path"]["compute_ns"], 183_001)
-        self.assertEqual(summary["traffic"][0]["collective"], "reduce_scatter")
+        self.assertIn("reduce-scatter 1000001B", self.read_file("model.graph"))
 
     def test_bad_input_leaves_every_file_unchanged(self) -> None:
         self.write_file("model.txt", WORKLOAD)
@@ -62,7 +62,8 @@ class PipelineTest(CliTestCase):
         for stages, virtual_stages, task_times_ms, expected_pass_ms in [
             (4, 1, [1, 1], 2 + 3),
             (2, 1, [1], 1 + 1),
-            (3, 1, [1, 5, 1, 1], 8 + 2 * 5),  # Each further stage adds the longest task.
+            # The long microbatch's two passes, after one short task and before two.
+            (3, 1, [1, 5, 1, 1], (1 + 2 * 3 * 5 + 2) / 2),
             (4, 2, [1] * 16, 16 + 3),  # Virtual stages shorten the bubble.
             (4, 3, [1] * 6, 3 * 4 + 1),  # With few microbatches, the first stage idles.
         ]:

@@ -1,6 +1,10 @@
 #include <gmock/gmock.h>
 
+#include <map>
+
+#include "base/error.hpp"
 #include "scenario/parser.hpp"
+#include "scenario/writer.hpp"
 #include "sim/workload/traffic_plan.hpp"
 
 namespace spray::workload {
@@ -38,6 +42,47 @@ TEST(CollectiveTest, EachChunkVisitsEveryOtherHostOfItsGroup) {
       }
     }
     EXPECT_THAT(group_sizes, ElementsAre(pass_count * 4 * 1003, pass_count * 2 * 1003));
+  }
+}
+
+TEST(TransposeTest, EachWriteHasTheSizeOfTheOppositeOne) {
+  const std::string text = R"(
+    fabric = { hosts = 12, nics_per_host = 2 }
+    [[traffic]]
+    pattern = "all-to-all"
+    transpose = "Dispatch"
+    group_size = 7
+    [[traffic]]
+    name = "dispatch"
+    pattern = "all-to-all"
+    size = ["1KiB", "1MiB"]
+    skew = 1.2
+    writes = 2
+    group_size = 7
+    placement = "random")";
+  const Scenario scenario = parse_scenario(text);
+  const Topology topology(scenario.fabric);
+  const TrafficPlan plan(scenario, topology);
+  std::array<std::map<std::array<std::uint32_t, 4>, std::uint64_t>, 2> sizes;  // By block.
+  for (const std::uint32_t step : {0, 1}) {
+    for (NicId nic = 0; nic < 24; ++nic) {
+      for (std::uint32_t index = 0; index < plan.get_incoming_count(nic); ++index) {
+        const PlannedWrite write = plan.get_incoming_write(step, nic, index);
+        const auto [first, second] =
+            write.traffic_block == 0 ? std::pair(write.source, nic) : std::pair(nic, write.source);
+        sizes.at(write.traffic_block)[{step, first, second, write.repetition}] = write.size;
+        EXPECT_EQ(plan.get_outgoing_write(step, write.source, write.outgoing_index).size,
+                  write.size);
+      }
+    }
+  }
+
+  EXPECT_EQ(sizes[0].size(), 2 * 2 * 2 * (7 * 6 + 5 * 4U));
+  EXPECT_EQ(sizes[0], sizes[1]);
+  EXPECT_EQ(parse_scenario(format_scenario(scenario)), scenario);
+  for (const char* assignment : {"traffic.0.group_size=6", "traffic.0.every=2", "traffic.0.size=1",
+                                 "traffic.0.transpose=combine", "traffic.1.transpose=dispatch"}) {
+    EXPECT_THROW(parse_scenario(text, {assignment}), InputError) << assignment;
   }
 }
 

@@ -1,29 +1,26 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
-#include <string_view>
 
 #include "scenario/aicb/workload_file.hpp"
 
 namespace spray::aicb {
 
-// Where the GPUs of each group of one parallelism are. GPU r is NIC r.
+// The groups of one parallelism: `size` ranks each, `stride` apart.
 struct GroupLayout {
-  std::uint32_t gpus_per_host;  // Of one group.
-  std::uint32_t host_count;
-  std::uint32_t host_stride;
-};
+  std::uint32_t size;
+  std::uint32_t stride;
 
-// Such as "tensor-parallel".
-std::string_view get_parallelism_name(Parallelism parallelism);
+  // The lowest rank of the group of `rank`.
+  [[nodiscard]] std::uint32_t get_first_rank(std::uint32_t rank) const {
+    return rank - rank / stride % size * stride;
+  }
+};
 
 // Throws InputError unless the degrees of `workload` divide its GPUs.
 void check_degrees(const Workload& workload);
 
 // Ranks are ordered by tensor, expert, data and pipeline parallelism, the first being adjacent.
-// Throws an InputError for `line_number` if the hosts have unequal shares of a group.
-GroupLayout compute_group_layout(const Workload& workload, Parallelism parallelism,
-                                 std::uint32_t gpus_per_host, std::size_t line_number);
+GroupLayout compute_group_layout(const Workload& workload, Parallelism parallelism);
 
 }  // namespace spray::aicb

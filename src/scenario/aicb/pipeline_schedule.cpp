@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <vector>
 
 #include "scenario/limits.hpp"
 
@@ -15,74 +14,116 @@ bool is_empty(const Phase& phase) {
   return phase.operation == Operation::kNone && phase.compute_time <= std::chrono::nanoseconds{1};
 }
 
-// Gives each of `tasks` the first free slot in which its microbatch has left the last stage.
-PipelinePass assign_slots(const std::vector<PipelineTask>& tasks, std::uint32_t virtual_stage_count,
-                          std::uint32_t stage_count) {
-  PipelinePass pass;
-  std::map<std::size_t, std::uint64_t> latest_slots;  // By microbatch.
-  for (const PipelineTask& task : tasks) {
-    std::uint64_t slot = pass.empty() ? 0 : pass.rbegin()->first + 1;
-    const auto [latest, is_first] = latest_slots.try_emplace(task.index / virtual_stage_count);
-    if (!is_first) {
-      pass.at(latest->second).wraps = true;
-      slot = std::max(slot, latest->second + stage_count);
-    }
-    latest->second = slot;
-    pass.emplace(slot, task);
-  }
-  return pass;
-}
-
 }  // namespace
 
-PipelineSchedule schedule_pipeline(const Workload& workload, std::size_t begin, std::size_t end,
-                                   std::uint32_t stage_count) {
-  const std::span<const Layer> layers = workload.layers;
-  const auto select_layers = [&](std::size_t first, std::size_t last) {
-    first = std::clamp(first, begin, end);
-    return layers.subspan(first, std::clamp(last, first, end) - first);
-  };
-  PipelineSchedule schedule;
-  if (stage_count == 1) {
-    schedule.leading_layers = select_layers(begin, end);
-    return schedule;
+PipelineSchedule::PipelineSchedule(const Workload& workload, std::size_t begin, std::size_t end)
+    : workload_(&workload),
+      begin_(begin),
+      end_(end),
+      body_begin_(workload.layers.size()),
+      body_end_(workload.layers.size()) {
+  if (workload.pipeline_degree == 1) {
+    return;
   }
-  const std::uint32_t virtual_stage_count = workload.virtual_stage_count;
-  const std::uint64_t task_count = std::uint64_t{virtual_stage_count} * workload.microbatch_count;
-  if (task_count > kMaxRepeatCount) {
+  const std::uint64_t chunk_count =
+      std::uint64_t{workload.virtual_stage_count} * workload.microbatch_count;
+  if (chunk_count > kMaxRepeatCount) {
     workload.throw_error(
         workload.header_line_number,
-        fmt::format("vpp x ga is {}, above the limit of {}", task_count, kMaxRepeatCount));
+        fmt::format("vpp x ga is {}, above the limit of {}", chunk_count, kMaxRepeatCount));
   }
-
   // The file marks neither microbatches nor virtual stages. The rows that synchronize gradients
   // come first and have no forward phase; the optimizer's come last and have no backward phase.
-  std::size_t body_begin = 0;
-  std::size_t body_end = layers.size();
-  while (body_end - body_begin > task_count && is_empty(layers[body_begin].forward)) {
-    ++body_begin;
+  const std::vector<Layer>& layers = workload.layers;
+  body_begin_ = 0;
+  while (body_end_ - body_begin_ > chunk_count && is_empty(layers[body_begin_].forward)) {
+    ++body_begin_;
   }
-  while (body_end - body_begin > task_count && is_empty(layers[body_end - 1].input_gradient) &&
-         is_empty(layers[body_end - 1].weight_gradient)) {
-    --body_end;
+  while (body_end_ - body_begin_ > chunk_count && is_empty(layers[body_end_ - 1].input_gradient) &&
+         is_empty(layers[body_end_ - 1].weight_gradient)) {
+    --body_end_;
   }
-  schedule.leading_layers = select_layers(0, body_begin);
-  schedule.trailing_layers = select_layers(body_end, layers.size());
+  order_chunks();
+}
 
-  std::vector<PipelineTask> tasks;
-  for (std::size_t virtual_stage = 0; virtual_stage < virtual_stage_count; ++virtual_stage) {
-    for (std::size_t index = virtual_stage; index < task_count; index += virtual_stage_count) {
-      const std::size_t first = body_begin + index * (body_end - body_begin) / task_count;
-      const std::size_t last = body_begin + (index + 1) * (body_end - body_begin) / task_count;
-      if (first < end && std::max(last, first + 1) > begin) {
-        tasks.push_back({select_layers(first, last), index, /*wraps=*/false});
+// A batch of as many microbatches as there are stages passes each virtual stage before the next
+// batch starts. The last batch takes the remainder too, since a smaller one would deadlock.
+void PipelineSchedule::order_chunks() {
+  const std::uint32_t stage_count = workload_->pipeline_degree;
+  const std::uint32_t microbatch_count = workload_->microbatch_count;
+  for (std::uint32_t first = 0; first < microbatch_count; first += max_batch_size_) {
+    max_batch_size_ =
+        microbatch_count - first < 2 * stage_count ? microbatch_count - first : stage_count;
+    for (std::uint32_t virtual_stage = 0; virtual_stage < workload_->virtual_stage_count;
+         ++virtual_stage) {
+      for (std::uint32_t microbatch = first; microbatch < first + max_batch_size_; ++microbatch) {
+        forward_order_.push_back(microbatch * workload_->virtual_stage_count + virtual_stage);
       }
     }
   }
-  schedule.forward = assign_slots(tasks, virtual_stage_count, stage_count);
-  std::ranges::reverse(tasks);
-  schedule.backward = assign_slots(tasks, virtual_stage_count, stage_count);
-  return schedule;
+}
+
+std::span<const Layer> PipelineSchedule::select_layers(std::size_t first, std::size_t last) const {
+  first = std::clamp(first, begin_, end_);
+  return std::span(workload_->layers).subspan(first, std::clamp(last, first, end_) - first);
+}
+
+std::size_t PipelineSchedule::get_first_row(std::size_t chunk) const {
+  return body_begin_ + chunk * (body_end_ - body_begin_) / forward_order_.size();
+}
+
+bool PipelineSchedule::is_selected(std::size_t chunk) const {
+  const std::size_t first = get_first_row(chunk);
+  return first < end_ && std::max(get_first_row(chunk + 1), first + 1) > begin_;
+}
+
+PipelineTask PipelineSchedule::make_task(std::size_t chunk, std::uint32_t stage,
+                                         bool is_backward) const {
+  const std::uint32_t virtual_stage_count = workload_->virtual_stage_count;
+  // In the direction of the forward pass.
+  const bool has_previous =
+      stage != 0 || (chunk % virtual_stage_count != 0 && is_selected(chunk - 1));
+  const bool has_next = stage + 1 != workload_->pipeline_degree ||
+                        ((chunk + 1) % virtual_stage_count != 0 && is_selected(chunk + 1));
+  return {.layers = select_layers(get_first_row(chunk), get_first_row(chunk + 1)),
+          .is_backward = is_backward,
+          .has_input = is_backward ? has_next : has_previous,
+          .has_output = is_backward ? has_previous : has_next};
+}
+
+std::vector<PipelineTask> PipelineSchedule::list_tasks(std::uint32_t stage) const {
+  const std::size_t virtual_stage_count = workload_->virtual_stage_count;
+  const std::size_t later_stage_count = workload_->pipeline_degree - 1 - stage;
+  // The forward tasks that a stage runs before it alternates.
+  const std::size_t warmup_count =
+      std::min(forward_order_.size(),
+               virtual_stage_count == 1
+                   ? later_stage_count
+                   : 2 * later_stage_count + (virtual_stage_count - 1) * max_batch_size_);
+  const std::span<const Layer> leading_layers = select_layers(0, body_begin_);
+  const std::span<const Layer> trailing_layers = select_layers(body_end_, workload_->layers.size());
+
+  std::vector<PipelineTask> tasks{{leading_layers, false, false, false}};
+  const auto add_task = [&](std::size_t chunk, bool is_backward) {
+    if (is_selected(chunk)) {
+      tasks.push_back(make_task(chunk, stage, is_backward));
+    }
+  };
+  for (std::size_t index = 0; index < forward_order_.size() + warmup_count; ++index) {
+    if (index < forward_order_.size()) {
+      add_task(forward_order_[index], /*is_backward=*/false);
+    }
+    if (index >= warmup_count) {
+      // The same microbatch, with the virtual stages in reverse.
+      const std::size_t chunk = forward_order_[index - warmup_count];
+      add_task(chunk + virtual_stage_count - 1 - 2 * (chunk % virtual_stage_count),
+               /*is_backward=*/true);
+    }
+  }
+  tasks.insert(tasks.end(), {{trailing_layers, false, false, false},
+                             {trailing_layers, true, false, false},
+                             {leading_layers, true, false, false}});
+  return tasks;
 }
 
 }  // namespace spray::aicb

@@ -2,35 +2,48 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <span>
+#include <vector>
 
 #include "scenario/aicb/workload_file.hpp"
 
-// The order in which the stages of a pipeline run a workload's rows. Every stage runs every row.
 namespace spray::aicb {
 
-// The rows of one microbatch in one virtual stage. Its result goes to the next stage.
+// One pass over the rows of one microbatch in one virtual stage.
 struct PipelineTask {
   std::span<const Layer> layers;
-  std::size_t index;  // Among the tasks, in the file's order.
-  bool wraps;         // The last stage's result goes to the first, for the next virtual stage.
+  bool is_backward;
+  bool has_input;   // From the previous stage of its pass.
+  bool has_output;  // To the next.
 };
 
-// The tasks of the first stage in one pass, by time slot. Each later stage is one slot behind.
-using PipelinePass = std::map<std::uint64_t, PipelineTask>;
+// The order in which the stages of a pipeline run a workload's rows: Megatron's 1F1B schedule,
+// which is interleaved if there are virtual stages. Every stage runs every row.
+class PipelineSchedule {
+ public:
+  // Of the rows of `workload` with indexes [`begin`, `end`). Throws InputError.
+  PipelineSchedule(const Workload& workload, std::size_t begin, std::size_t end);
 
-struct PipelineSchedule {
-  // Outside the pipeline: the rows before the first microbatch, and those after the last.
-  std::span<const Layer> leading_layers;
-  std::span<const Layer> trailing_layers;
-  PipelinePass forward;
-  PipelinePass backward;  // Its first stage is the forward pass's last.
+  [[nodiscard]] std::vector<PipelineTask> list_tasks(std::uint32_t stage) const;
+
+ private:
+  // Those of the rows [`first`, `last`) that are selected.
+  [[nodiscard]] std::span<const Layer> select_layers(std::size_t first, std::size_t last) const;
+  // A chunk is one microbatch in one virtual stage. They are numbered in the file's order.
+  [[nodiscard]] std::size_t get_first_row(std::size_t chunk) const;
+  [[nodiscard]] bool is_selected(std::size_t chunk) const;
+  [[nodiscard]] PipelineTask make_task(std::size_t chunk, std::uint32_t stage,
+                                       bool is_backward) const;
+  void order_chunks();
+
+  const Workload* workload_;
+  std::size_t begin_;
+  std::size_t end_;
+  // The rows inside the pipeline.
+  std::size_t body_begin_;
+  std::size_t body_end_;
+  std::vector<std::uint32_t> forward_order_;  // Of the chunks, on every stage.
+  std::uint32_t max_batch_size_ = 0;  // The microbatches that pass a virtual stage in a row.
 };
-
-// Schedules the rows of `workload` with indices [`begin`, `end`) on `stage_count` stages. With one
-// stage, all are `leading_layers`. Throws InputError.
-PipelineSchedule schedule_pipeline(const Workload& workload, std::size_t begin, std::size_t end,
-                                   std::uint32_t stage_count);
 
 }  // namespace spray::aicb

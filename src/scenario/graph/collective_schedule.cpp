@@ -1,5 +1,7 @@
 #include "scenario/graph/collective_schedule.hpp"
 
+#include <algorithm>
+
 namespace spray {
 namespace {
 
@@ -118,8 +120,9 @@ Transfer CollectiveSchedule::get_send(std::uint32_t member, std::uint32_t index)
     return algorithm.get_send(member / members_per_host_, index - local_count);
   };
   Transfer transfer = convert_transfer(std::visit(get_transfer, algorithm_), member);
-  if (transfer.dependencies.get_size() == 0) {
-    transfer.dependencies = {0, local_count};
+  // If the first has dependencies, they directly follow the receives inside the host.
+  if (index == local_count || transfer.dependencies.get_size() == 0) {
+    transfer.dependencies = {0, std::max(local_count, transfer.dependencies.end)};
   }
   return transfer;
 }
@@ -129,7 +132,7 @@ Transfer CollectiveSchedule::get_receive(std::uint32_t member, std::uint32_t ind
   const std::uint32_t local_count = count_local_transfers();
   if (index < local_count) {
     const auto count_released = [&](const auto& algorithm) {
-      return algorithm.count_first_sends(host);
+      return std::min(std::max(algorithm.count_first_sends(host), 1U), algorithm.count_sends(host));
     };
     Transfer transfer = get_local_transfer(member, local_count - index, index);
     transfer.dependencies = {local_count, local_count + std::visit(count_released, algorithm_)};

@@ -68,6 +68,7 @@ class GoalParser {
           fmt::format("rank {} is missing: num_ranks is {}", trace.ranks.size(), rank_count_));
     }
     if (max_nic_ != 0) {
+      trace.has_host_ranks = true;
       trace.warnings.push_back(fmt::format(
           "the trace uses {} NICs of a rank, but a rank has one, which carries all its messages",
           max_nic_ + 1));

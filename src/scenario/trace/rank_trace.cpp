@@ -100,7 +100,8 @@ void RankTrace::reduce_edges(std::span<const NodeIndex> order) {
         }
         word |= bit;
         const std::vector<std::uint64_t>& inherited = ancestor_sets[candidate - begin];
-        std::transform(inherited.begin(), inherited.end(), ancestors.begin(), ancestors.begin(), std::bit_or{});
+        std::transform(inherited.begin(), inherited.end(), ancestors.begin(), ancestors.begin(),
+                       std::bit_or{});
       }
       edges.push_back({order[candidate], order[position]});
     }

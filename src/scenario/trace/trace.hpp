@@ -22,6 +22,7 @@ struct Trace {
   std::vector<RankTrace> ranks;
   // Above 1, `ranks` has one rank, without messages, which stands for this many in every group.
   std::uint32_t replica_count = 1;
+  bool has_host_ranks = false;  // A rank stands for a host, not for one of its GPUs.
   std::vector<std::string> warnings;
   std::uint64_t node_count = 0;
   std::uint64_t edge_count = 0;
