@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "analysis/metrics/collective_bounds.hpp"
+#include "analysis/metrics/stream_order.hpp"
 #include "base/error.hpp"
 
 namespace spray::metrics {
@@ -15,15 +16,15 @@ using graph::NodeIndex;
 using graph::NodeKind;
 using workload::NodeInstance;
 
-// Visits the nodes of each iteration in a topological order of all ranks. Every bound is monotonic
-// in those before it, so it holds for any order in which a stream selects its nodes.
+// Visits the nodes of each iteration in a topological order of all ranks. A faster network can change the order in which a stream selects its nodes, and so delay one. The bounds therefore use only the part of that order which is certain.
 class GraphPropagator {
  public:
   GraphPropagator(const StepBounds& bounds, std::uint32_t traffic_block)
       : bounds_(&bounds),
         layout_(bounds.get_plan().find_graph_layout(traffic_block)),
         graph_(&layout_->get_graph()),
-        collectives_(bounds, traffic_block) {}
+        collectives_(bounds, traffic_block),
+ orders_(graph_->get_programs().begin(), graph_->get_programs().end()) {}
 
   GraphBounds compute_bounds(std::vector<Picoseconds> rank_starts) && {
     std::uint64_t instance_count = 0;
@@ -68,6 +69,9 @@ class GraphPropagator {
   [[nodiscard]] std::uint64_t get_state_index(NodeInstance instance) const {
     return state_offsets_[instance.rank] + instance.node;
   }
+  [[nodiscard]] const StreamOrder& get_order(graph::Rank rank) const {
+ return orders_[graph_->get_program_index(rank)];
+}
   Picoseconds& get_start(NodeInstance instance) {
     return result_
         .node_starts[result_.node_offsets[instance.rank] + layout_->get_instance_index(instance)];
@@ -77,7 +81,9 @@ class GraphPropagator {
     const graph::Program& program = graph_->get_program(rank);
     for (const NodeIndex node : program.get_roots()) {
       get_start({rank, iteration, node}) = result_.rank_ends[rank];
-      ready_nodes_.push_back({rank, iteration, node});
+      if (get_order(rank).get_predecessor_count(node) == 0) {
+ ready_nodes_.push_back({rank, iteration, node});
+}
     }
   }
 
@@ -144,26 +150,33 @@ class GraphPropagator {
   void end_node(NodeInstance instance, const Member& bound) {
     ++ended_node_count_;
     result_.rank_ends[instance.rank] = std::max(result_.rank_ends[instance.rank], bound.end);
-    const graph::Program& program = graph_->get_program(instance.rank);
-    const bool has_writes = bound.outgoing.wire_size != 0 || bound.incoming.wire_size != 0;
-    for (const std::uint32_t distance : program.get_node(instance.node).successor_distances) {
-      const NodeInstance successor{instance.rank, instance.iteration, instance.node + distance};
-      const std::size_t predecessor_count =
-          program.get_node(successor.node).predecessor_distances.size();
-      const std::uint64_t index = get_state_index(successor);
-      Picoseconds& start = get_start(successor);
-      start = std::max(start, bound.end);
-      if (has_writes && predecessor_count > 1) {
-        Join& join = joins_[index];
-        join.outgoing.push_back(bound.outgoing);
-        join.incoming.push_back(bound.incoming);
+    const graph::Node node = graph_->get_program(instance.rank).get_node(instance.node);
+    for (const std::uint32_t distance : node.successor_distances) {
+      count_predecessor({instance.rank, instance.iteration, instance.node + distance}, bound);
+    }
+    for (const NodeIndex successor : get_order(instance.rank).get_successors(instance.node)) {
+      count_predecessor({instance.rank, instance.iteration, successor}, bound);
+    }
+  }
+
+  // A predecessor of `instance` has ended with `bound`.
+  void count_predecessor(NodeInstance instance, const Member& bound) {
+    const std::size_t predecessor_count =
+        graph_->get_program(instance.rank).get_node(instance.node).predecessor_distances.size() +
+        get_order(instance.rank).get_predecessor_count(instance.node);
+    const std::uint64_t index = get_state_index(instance);
+    Picoseconds& start = get_start(instance);
+    start = std::max(start, bound.end);
+    if (predecessor_count > 1 && bound.outgoing.wire_size + bound.incoming.wire_size != 0) {
+      Join& join = joins_[index];
+      join.outgoing.push_back(bound.outgoing);
+      join.incoming.push_back(bound.incoming);
+    }
+    if (++ended_predecessor_counts_[index] == predecessor_count) {
+      if (predecessor_count > 1) {
+        start = std::max(start, take_join_bound(instance));
       }
-      if (++ended_predecessor_counts_[index] == predecessor_count) {
-        if (predecessor_count > 1) {
-          start = std::max(start, take_join_bound(successor));
-        }
-        ready_nodes_.push_back(successor);
-      }
+      ready_nodes_.push_back(instance);
     }
   }
 
@@ -205,6 +218,7 @@ class GraphPropagator {
   const workload::GraphLayout* layout_;
   const graph::Graph* graph_;
   CollectiveBounds collectives_;
+  std::vector<StreamOrder> orders_;  // By program.
   GraphBounds result_;
   std::uint64_t ended_node_count_ = 0;
   std::vector<std::uint64_t> state_offsets_;  // By rank: the state index of its node 0.

@@ -23,6 +23,7 @@ class CollectiveSchedule {
   [[nodiscard]] std::uint32_t count_receives(std::uint32_t member) const;
   // The first sends and the first receives of each member stay inside its host.
   [[nodiscard]] std::uint32_t count_local_transfers() const { return members_per_host_ - 1; }
+  [[nodiscard]] bool is_ring() const { return std::holds_alternative<RingSchedule>(algorithm_); }
   [[nodiscard]] Transfer get_send(std::uint32_t member, std::uint32_t index) const;
   [[nodiscard]] Transfer get_receive(std::uint32_t member, std::uint32_t index) const;
 

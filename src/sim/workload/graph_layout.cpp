@@ -1,11 +1,20 @@
 #include "sim/workload/graph_layout.hpp"
 
 #include <algorithm>
+#include <atomic>
+#include <optional>
 
 #include "sim/workload/graph_layout_builder.hpp"
 
 namespace spray::workload {
 namespace {
+
+constexpr std::uint32_t kNoMember = UINT32_MAX;
+
+std::uint64_t generate_layout_id() {
+  static std::atomic<std::uint64_t> last_id = 0;
+  return ++last_id;
+}
 
 // Replaces `value` with the remainder. Most graphs repeat nothing, and a division is slow.
 std::uint32_t take_quotient(std::uint32_t& value, std::uint32_t divisor) {
@@ -32,8 +41,21 @@ Picoseconds convert_to_duration(double picoseconds) {
 
 }  // namespace
 
+// A thread mostly asks for several writes of one node in a row, and for several to one peer.
+struct GraphLayout::Cursor {
+  std::uint64_t layout_id = 0;
+  std::optional<NodePart> part;
+  std::uint32_t begin = 0;  // The index of the part's first write.
+  const WriteMap* map = nullptr;
+  std::uint32_t transfer = 0;      // Of the last write, in the schedule.
+  std::uint32_t peer = kNoMember;  // The two fields below belong to it.
+  std::uint32_t sender_instance = 0;
+  TransferPosition peer_position{};
+};
+
 GraphLayout::GraphLayout(const Scenario& scenario, const TrafficBlock& block)
-    : block_(&block),
+    : id_(generate_layout_id()),
+ block_(&block),
       graph_(&*block.graph),
       intra_host_latency_(scenario.fabric.get_unloaded_round_trip(Distance::kPod) / 2) {
   const std::vector<std::uint32_t> hosts = block.hosts.list_hosts();
@@ -103,15 +125,74 @@ NodePart GraphLayout::find_part(graph::Rank rank, Sequence sequence, std::uint32
       {add_indexes(begin, position.begin, 1), position.maps});
 }
 
+GraphLayout::Cursor& GraphLayout::seek_write(graph::Rank rank, EdgeDirection direction,
+                                             std::uint32_t index) const {
+  thread_local constinit std::array<Cursor, 2> cursors;
+  Cursor& cursor = cursors[static_cast<std::size_t>(direction)];
+  if (cursor.layout_id != id_ || cursor.part->instance.rank != rank ||
+      index - cursor.begin >= cursor.map->get_write_count()) {
+    const bool is_outgoing = direction == EdgeDirection::kOutgoing;
+    const Sequence sequence = is_outgoing ? &TransferIndexes::outgoing : &TransferIndexes::incoming;
+    const TransferPosition& position = cursor.part.emplace(find_part(rank, sequence, index)).position;
+    cursor.layout_id = id_;
+    cursor.begin = position.begin.*sequence;
+    cursor.map = is_outgoing ? &position.maps->sends : &position.maps->receives;
+    cursor.peer = kNoMember;
+  }
+  cursor.transfer = cursor.map->find_transfer(index - cursor.begin);
+  return cursor;
+}
+
 PartTransfer GraphLayout::find_write(graph::Rank rank, EdgeDirection direction,
                                      std::uint32_t index) const {
+  const Cursor& cursor = seek_write(rank, direction, index);
+  return {*cursor.part, cursor.transfer};
+}
+
+GraphWrite GraphLayout::describe_write(graph::Rank rank, EdgeDirection direction,
+                                       std::uint32_t index) const {
   const bool is_outgoing = direction == EdgeDirection::kOutgoing;
-  const Sequence sequence = is_outgoing ? &TransferIndexes::outgoing : &TransferIndexes::incoming;
-  PartTransfer transfer{find_part(rank, sequence, index), 0};
-  const TransferPosition& position = transfer.part.position;
-  transfer.index = (is_outgoing ? position.maps->sends : position.maps->receives)
-                       .find_transfer(index - position.begin.*sequence);
-  return transfer;
+  Cursor& cursor = seek_write(rank, direction, index);
+  const NodePart& part = *cursor.part;
+  const Transfer transfer =
+      is_outgoing ? part.get_send(cursor.transfer) : part.get_receive(cursor.transfer);
+  if (cursor.peer != transfer.peer) {
+    const NodeInstance peer = find_peer_instance(part, transfer.peer);
+    cursor.peer = transfer.peer;
+    cursor.peer_position = get_position(peer);
+    cursor.sender_instance = get_instance_index(is_outgoing ? part.instance : peer);
+  }
+  return {.size = transfer.size,
+          .peer = part.members[transfer.peer].rank,
+          .peer_index = is_outgoing ? cursor.peer_position.get_incoming_index(transfer.peer_index)
+                                    : cursor.peer_position.get_outgoing_index(transfer.peer_index),
+          .sender_instance = cursor.sender_instance};
+}
+
+// The members with one index in their hosts form an all-to-all.
+transport::AllToAllHint GraphLayout::get_all_to_all_hint(graph::Rank rank,
+                                                         std::uint32_t index) const {
+  const Cursor& cursor = seek_write(rank, EdgeDirection::kOutgoing, index);
+  const NodePart& part = *cursor.part;
+  if (part.operation->collective.kind != CollectiveKind::kAllToAll) {
+    return {};
+  }
+  const std::uint32_t host_size = members_per_host_[part.binding.communicator];
+  const auto group_size = static_cast<std::uint32_t>(part.members.size() / host_size);
+  if (cursor.map->get_write_count() + 1 != group_size) {
+    return {};
+  }
+  return {.group_size = group_size,
+          .rank = part.binding.member / host_size,
+          .peer_rank = part.get_send(cursor.transfer).peer / host_size,
+          .root = nics_[part.members[part.binding.member % host_size].rank]};
+}
+
+std::uint32_t GraphLayout::count_later_rounds(graph::Rank rank, std::uint32_t index) const {
+  const Cursor& cursor = seek_write(rank, EdgeDirection::kOutgoing, index);
+  return cursor.part->schedule.is_ring() ? (cursor.part->get_send_count() - 1 - cursor.transfer) /
+                                               cursor.part->operation->collective.channel_count
+                                         : 0;
 }
 
 PartTransfer GraphLayout::find_receive(graph::Rank rank, std::uint32_t index) const {

@@ -11,6 +11,7 @@
 #include "scenario/scenario.hpp"
 #include "sim/workload/traffic_load.hpp"
 #include "sim/workload/write_map.hpp"
+#include "transport/work.hpp"
 
 namespace spray::workload {
 
@@ -92,6 +93,14 @@ struct PartTransfer {
   std::uint32_t index;  // In the schedule.
 };
 
+// One write, as seen from one of its ends.
+struct GraphWrite {
+  std::uint64_t size;
+  graph::Rank peer;
+  std::uint32_t peer_index;       // In the peer's sequence of the other direction.
+  std::uint32_t sender_instance;  // See GraphLayout::get_instance_index.
+};
+
 // Places the ranks of a graph block on NICs, and maps between their nodes and the indexes of their
 // writes in logarithmic time. Ranks with equal programs and equal numbers of transfers share one
 // table, with an entry for each stored node. Immutable and thread-safe.
@@ -132,6 +141,12 @@ class GraphLayout {
   }
 
   // These take an index in one of the rank's sequences.
+  [[nodiscard]] GraphWrite describe_write(graph::Rank rank, EdgeDirection direction,
+                                          std::uint32_t index) const;
+  // What a collective library would tell the transport about an outgoing write.
+  [[nodiscard]] transport::AllToAllHint get_all_to_all_hint(graph::Rank rank, std::uint32_t index) const;
+  // The later rounds of its channel, if the write is part of a ring.
+  [[nodiscard]] std::uint32_t count_later_rounds(graph::Rank rank, std::uint32_t index) const;
   [[nodiscard]] PartTransfer find_write(graph::Rank rank, EdgeDirection direction,
                                         std::uint32_t index) const;
   [[nodiscard]] PartTransfer find_receive(graph::Rank rank, std::uint32_t index) const;
@@ -167,6 +182,10 @@ class GraphLayout {
     TransferIndexes counts;                   // Of one iteration.
   };
 
+  struct Cursor;
+
+  // Moves the calling thread's cursor for `direction` to the part that has write `index`.
+  [[nodiscard]] Cursor& seek_write(graph::Rank rank, EdgeDirection direction, std::uint32_t index) const;
   [[nodiscard]] const Table& get_table(graph::Rank rank) const {
     return tables_[table_indexes_[rank]];
   }
@@ -174,6 +193,7 @@ class GraphLayout {
   // The part that holds element `index` of `sequence`.
   [[nodiscard]] NodePart find_part(graph::Rank rank, Sequence sequence, std::uint32_t index) const;
 
+  std::uint64_t id_;  // Unique in the process, unlike the address.
   const TrafficBlock* block_;
   const graph::Graph* graph_;
   Picoseconds intra_host_latency_;

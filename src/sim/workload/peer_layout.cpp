@@ -188,17 +188,13 @@ std::uint32_t PeerLayout::get_edge_count(std::uint32_t member, EdgeDirection dir
 PeerEdge PeerLayout::get_graph_edge(graph::Rank rank, EdgeDirection direction,
                                     std::uint32_t index) const {
   const bool is_outgoing = direction == EdgeDirection::kOutgoing;
-  const auto [part, transfer_index] = graph_->find_write(rank, direction, index);
-  const Transfer transfer =
-      is_outgoing ? part.get_send(transfer_index) : part.get_receive(transfer_index);
-  const NodeInstance peer = graph_->find_peer_instance(part, transfer.peer);
-  const TransferPosition position = graph_->get_position(peer);
-  return {.source = members_[is_outgoing ? rank : peer.rank],
-          .destination = members_[is_outgoing ? peer.rank : rank],
-          .outgoing_index = is_outgoing ? index : position.get_outgoing_index(transfer.peer_index),
-          .incoming_index = is_outgoing ? position.get_incoming_index(transfer.peer_index) : index,
-          .position = graph_->get_instance_index(is_outgoing ? part.instance : peer),
-          .size = transfer.size};
+  const GraphWrite write = graph_->describe_write(rank, direction, index);
+  return {.source = members_[is_outgoing ? rank : write.peer],
+          .destination = members_[is_outgoing ? write.peer : rank],
+          .outgoing_index = is_outgoing ? index : write.peer_index,
+          .incoming_index = is_outgoing ? write.peer_index : index,
+          .position = write.sender_instance,
+          .size = write.size};
 }
 
 PeerEdge PeerLayout::get_edge(std::uint32_t member, EdgeDirection direction,

@@ -315,6 +315,10 @@ std::uint16_t TrafficPlan::get_exchange_round(const PlannedWrite& write) const {
 transport::AllToAllHint TrafficPlan::get_all_to_all_hint(const PlannedWrite& write) const {
   // Writes that differ by more drift out of step.
   constexpr std::uint64_t kSizesPerSpread = 16;
+  if (const GraphLayout* graph = find_graph_layout(write.traffic_block)) {
+    const Segment& segment = get_segment(write.source, write.traffic_block);
+    return graph->get_all_to_all_hint(segment.member, write.outgoing_index - segment.outgoing_begin);
+  }
   const TrafficBlock& config = get_config(write.traffic_block);
   if (config.pattern != TrafficPattern::kAllToAll || config.window != 0 || config.skew != 0 ||
       kSizesPerSpread * (config.max_size - config.min_size) > config.max_size) {
