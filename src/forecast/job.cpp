@@ -92,6 +92,13 @@ Job::Job(StreamedScenario streamed, std::uint32_t thread_count)
     throw InputError("the scenario has no write, so no fault can cost time; add [[traffic]]");
   }
   for (const TrafficBlock& block : scenario.traffic) {
+    if (block.has_graph()) {
+      throw InputError(fmt::format(
+          "traffic block {} runs as a graph, and a forecast cannot predict which of its nodes a "
+          "fault delays. That excludes the patterns graph, broadcast and reduce, algorithm = "
+          "\"tree\", and channels above 1. Use spray run --control for their cost of faults",
+          &block - scenario.traffic.data()));
+    }
     if (block.step_interval != 1 && std::ranges::count(step_intervals_, block.step_interval) == 0) {
       step_intervals_.push_back(block.step_interval);
     }

@@ -249,4 +249,14 @@ GraphBounds compute_graph_bounds(const StepBounds& bounds, std::uint32_t traffic
   return GraphPropagator(bounds, traffic_block).compute_bounds(std::move(rank_starts));
 }
 
+std::uint64_t estimate_graph_bounds_size(const workload::GraphLayout& layout, int bounds_count) {
+  const graph::Graph& graph = layout.get_graph();
+  std::uint64_t size = layout.get_max_transfer_count() * sizeof(Picoseconds);
+  for (graph::Rank rank = 0; rank < graph.get_rank_count(); ++rank) {
+    size += bounds_count * (layout.count_instances(rank) + 3) * sizeof(Picoseconds) +
+            graph.get_program(rank).get_node_count() * sizeof(std::uint32_t);
+  }
+  return size;
+}
+
 }  // namespace spray::metrics

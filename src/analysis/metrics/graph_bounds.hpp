@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/units.hpp"
+#include "sim/workload/graph_layout.hpp"
 
 namespace spray::metrics {
 
@@ -22,5 +23,8 @@ struct GraphBounds {
 // `ready_times`: when the predecessors of the block end, by rank; empty if it has none.
 GraphBounds compute_graph_bounds(const StepBounds& bounds, std::uint32_t traffic_block,
                                  std::span<const Picoseconds> ready_times);
+
+// The peak of one process that holds `bounds_count` GraphBounds of `layout`.
+std::uint64_t estimate_graph_bounds_size(const workload::GraphLayout& layout, int bounds_count);
 
 }  // namespace spray::metrics

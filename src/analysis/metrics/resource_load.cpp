@@ -63,7 +63,15 @@ void ResourceLoadBuilder::add_segment(NicId nic, std::uint32_t traffic_block,
   }
   std::vector<Demand>& segment = chain_.emplace_back(demands.begin(), demands.end());
   std::ranges::stable_sort(segment, {}, &Demand::start);
-  if (plan.get_config(traffic_block).round_count > 1) {
+  if (plan.get_config(traffic_block).has_graph()) {
+    // The writes of one node have one start, and a later node may wait for them.
+    const std::vector<Demand> sorted = std::move(segment);
+    chain_.pop_back();
+    for (auto begin = sorted.begin(); begin != sorted.end();) {
+      const auto end = std::ranges::upper_bound(begin, sorted.end(), begin->start, {}, &Demand::start);
+      chain_.emplace_back(std::exchange(begin, end), end);
+    }
+  } else if (plan.get_config(traffic_block).round_count > 1) {
     // The release times of later rounds are loose bounds, so they are spread over the ring's time.
     const workload::PlannedWrite write = plan.get_outgoing_write(
         bounds_->get_step(), nic, plan.get_segment(nic, traffic_block).outgoing_begin);

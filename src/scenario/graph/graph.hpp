@@ -67,6 +67,7 @@ class Graph {
   // Of every collective.
   void set_algorithm(CollectiveAlgorithm algorithm, std::uint32_t channel_count);
 
+  [[nodiscard]] std::uint64_t compute_memory_size() const;
   [[nodiscard]] std::uint64_t compute_hash() const;
   bool operator==(const Graph&) const = default;
 

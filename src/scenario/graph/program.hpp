@@ -97,6 +97,10 @@ class Program {
   // Of every collective.
   void set_algorithm(CollectiveAlgorithm algorithm, std::uint32_t channel_count);
 
+  [[nodiscard]] std::uint64_t compute_memory_size() const {
+    return sections_.size() * sizeof(Section) + stored_nodes_.size() * sizeof(StoredNode) +
+           (distances_.size() + roots_.size() + slot_offsets_.size() + slot_nodes_.size()) * sizeof(std::uint32_t);
+  }
   [[nodiscard]] std::uint64_t compute_hash() const;
   bool operator==(const Program&) const = default;
 

@@ -197,7 +197,7 @@ transport::WriteRequest SendLedger::make_request(const PlannedWrite& write, Pico
           .priority = block.priority,
           .exchange_round = environment.plan.get_exchange_round(write),
           .successor_count = static_cast<std::uint16_t>(
-              std::min(block.round_count - 1 - write.round, transport::kMaxSuccessorCount)),
+              std::min(environment.plan.count_later_rounds(write), transport::kMaxSuccessorCount)),
           .all_to_all = environment.plan.get_all_to_all_hint(write),
           .peer_boot_count = environment.host_schedule.get_restart_count(write.destination, now)};
 }

@@ -72,6 +72,16 @@ GraphLayout::GraphLayout(const Scenario& scenario, const TrafficBlock& block)
   GraphLayoutBuilder(*this, scenario.transport.mtu).build_tables();
 }
 
+std::uint64_t GraphLayout::compute_memory_size() const {
+  std::uint64_t size = nics_.size() * (sizeof(loads_.front()) + 3 * sizeof(std::uint32_t)) +
+                       compute_factors_.size() * sizeof(double) +
+                       members_per_host_.size() * sizeof(std::uint32_t);
+  for (const Table& table : tables_) {
+    size += table.sections.size() * sizeof(Section) + table.positions.size() * sizeof(TransferPosition);
+  }
+  return size;
+}
+
 TransferIndexes GraphLayout::count_transfers(graph::Rank rank) const {
   return add_indexes({}, get_table(rank).counts, get_iteration_count());
 }

@@ -165,6 +165,11 @@ class GraphLayout {
   [[nodiscard]] Picoseconds compute_duration(graph::Rank rank,
                                              const graph::Operation& operation) const;
 
+  // Without the graph itself.
+  [[nodiscard]] std::uint64_t compute_memory_size() const;
+  // Of all members of the largest collective.
+  [[nodiscard]] std::uint64_t get_max_transfer_count() const { return max_transfer_count_; }
+
  private:
   friend class GraphLayoutBuilder;
 
@@ -197,6 +202,7 @@ class GraphLayout {
   const TrafficBlock* block_;
   const graph::Graph* graph_;
   Picoseconds intra_host_latency_;
+  std::uint64_t max_transfer_count_ = 0;
   std::set<WriteMaps> write_maps_;
   std::vector<Table> tables_;
   std::vector<std::uint32_t> members_per_host_;  // By communicator.

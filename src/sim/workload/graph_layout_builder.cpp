@@ -77,6 +77,7 @@ const GraphLayoutBuilder::MemberSummary& GraphLayoutBuilder::summarize_member(
   const CollectiveSchedule schedule(node_class.operation->collective, member_count,
                                     layout_->members_per_host_[binding.communicator]);
   std::vector<std::uint32_t> peers;
+  std::uint64_t transfer_count = 0;
   for (auto member = static_cast<std::uint32_t>(summaries.size()); member < member_count;
        ++member) {
     const std::uint32_t host = layout_->hosts_[members[member].rank];
@@ -104,8 +105,10 @@ const GraphLayoutBuilder::MemberSummary& GraphLayoutBuilder::summarize_member(
         add_transfers(schedule.count_sends(member), &CollectiveSchedule::get_send, maps.sends),
         add_transfers(schedule.count_receives(member), &CollectiveSchedule::get_receive,
                       maps.receives)};
+    transfer_count += maps.receives.get_transfer_count();
     summaries.push_back({&*layout_->write_maps_.insert(std::move(maps)).first, loads});
   }
+  layout_->max_transfer_count_ = std::max(layout_->max_transfer_count_, transfer_count);
   return summaries[binding.member];
 }
 

@@ -312,6 +312,14 @@ std::uint16_t TrafficPlan::get_exchange_round(const PlannedWrite& write) const {
   return static_cast<std::uint16_t>(write.outgoing_index - segment.outgoing_begin + 1);
 }
 
+std::uint32_t TrafficPlan::count_later_rounds(const PlannedWrite& write) const {
+  if (const GraphLayout* graph = find_graph_layout(write.traffic_block)) {
+    const Segment& segment = get_segment(write.source, write.traffic_block);
+    return graph->count_later_rounds(segment.member, write.outgoing_index - segment.outgoing_begin);
+  }
+  return get_config(write.traffic_block).round_count - 1 - write.round;
+}
+
 transport::AllToAllHint TrafficPlan::get_all_to_all_hint(const PlannedWrite& write) const {
   // Writes that differ by more drift out of step.
   constexpr std::uint64_t kSizesPerSpread = 16;
