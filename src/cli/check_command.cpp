@@ -140,8 +140,8 @@ void print_graphs(const std::vector<TrafficBlock>& blocks) {
     print_row(fmt::format("traffic {}", index),
               fmt::format("a graph; ranks: {}, distinct programs: {}, nodes: {}, iterations: {}",
                           format_count(block.graph->get_rank_count()),
-                          format_count(block.graph->get_programs().size()), format_count(node_count),
-                          format_count(block.iteration_count)));
+                          format_count(block.graph->get_programs().size()),
+                          format_count(node_count), format_count(block.iteration_count)));
   }
 }
 

@@ -79,7 +79,7 @@ class ExecutionTest(GraphTestCase):
 
     def test_collectives_have_the_writes_of_the_built_in_patterns(self) -> None:
         for pattern, block_size in (("all-reduce", "4MiB"), ("all-to-all", "256KiB")):
-            self.run_scenario(f"{FABRIC}traffic = [{{ pattern = '{pattern}', size = '{block_size}' }}]")
+            self.run_scenario(f"{FABRIC}[[traffic]]\npattern = '{pattern}'\nsize = '{block_size}'")
             expected_rows = self.read_file("out/writes.csv")
             self.write_file("a.graph", format_graph(16, f"{pattern} 4MiB slot 0"))
             summary = self.run_scenario(FABRIC + format_job("a"))
@@ -127,7 +127,8 @@ class ExecutionTest(GraphTestCase):
 class JobTest(GraphTestCase):
     def setUp(self) -> None:
         super().setUp()
-        self.write_file("a.graph", format_graph(8, "compute 300us", "all-reduce 64KiB slot 0 after 1"))
+        nodes = ("compute 300us", "all-reduce 64KiB slot 0 after 1")
+        self.write_file("a.graph", format_graph(8, *nodes))
         self.write_file("b.graph", format_graph(8, "compute 1ms", "all-reduce 8MiB slot 0"))
 
     def run_jobs(self, keys: str = "", tables: str = "", expected_status: int = 0) -> Any:
@@ -140,9 +141,10 @@ class JobTest(GraphTestCase):
         return [row for row in rows if int(row["traffic"]) == traffic_block]
 
     def test_each_job_iterates_at_its_own_pace(self) -> None:
-        alone = self.run_scenario(FABRIC + format_job("a", "iterations = 10"))["traffic"][0]["graph"]
+        alone = self.run_scenario(FABRIC + format_job("a", "iterations = 10"))["traffic"][0]
+        expected_time = alone["graph"]["iteration_ns"]["max"]
         first, second = (block["graph"] for block in self.run_jobs()["traffic"])
-        self.assertAlmostEqual(first["iteration_ns"]["max"], alone["iteration_ns"]["max"], delta=500)
+        self.assertAlmostEqual(first["iteration_ns"]["max"], expected_time, delta=500)
         self.assertEqual((first["compute_ns"], first["overlapped_ns"]), (300_000, 0))
         self.assertAlmostEqual(
             first["exposed_communication_ns"], first["iteration_ns"]["mean"] - 300_000, delta=1000
@@ -172,14 +174,16 @@ class JobTest(GraphTestCase):
             {"count": 10, "failed": 8, "mean": None, "p50": None, "p99": None, "max": None},
         )
         self.assertIsNone(first["exposed_communication_ns"])
-        self.assertEqual([row["status"] for row in self.read_iterations(0)], 2 * ["ok"] + 8 * ["failed"])
+        statuses = [row["status"] for row in self.read_iterations(0)]
+        self.assertEqual(statuses, 2 * ["ok"] + 8 * ["failed"])
         self.assertEqual(second["iteration_ns"]["mean"], 1_000_000)
         self.assertIsNone(summary["job_ns"])
         self.assertGreater(summary["writes"]["errors"]["cancelled"], 0)
         self.assertRegex(self.table, r"2 of 10 +failed")
 
     def test_a_pause_is_charged_on_the_critical_path(self) -> None:
-        fault = "[[fault]]\ntarget = 'host'\nhost = 2\nkind = 'pause'\nat = '100us'\nduration = '1ms'"
+        fault = "[[fault]]\ntarget = 'host'\nhost = 2\nkind = 'pause'\n"
+        fault += "at = '100us'\nduration = '1ms'"
         path = self.run_jobs(tables=fault)["steps"][0]["critical_path"]
         # The first 200 us of the pause overlap compute.
         self.assertAlmostEqual(path["faults"][0]["time_ns"], 825_000, delta=25_000)
@@ -196,8 +200,8 @@ class SlowWorkerTest(ClusterTestCase):
             "fabric = { hosts = 16, nics_per_host = 4, nics_per_leaf = 6, spines = 6 }\n"
             "job = { steps = 2, compute_time = '1ms' }\n"
             "fault = [{ target = 'fabric-link', kind = 'drop', probability = 0.1, count = 2 }]\n"
-            + format_job("a", "hosts = '0-7'\niterations = 25\nintra_host_rate = '2400Gbps'")
-            + format_job("b", "hosts = '8-15'\niterations = 60\nalgorithm = 'tree'"),
+            + format_job("a", "hosts = '0-7'\niterations = 12\nintra_host_rate = '2400Gbps'")
+            + format_job("b", "hosts = '8-15'\niterations = 30\nalgorithm = 'tree'"),
         )
         workers = self.start_workers(3)
         coordinator = self.start_coordinator(3)

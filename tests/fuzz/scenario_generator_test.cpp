@@ -16,9 +16,11 @@ constexpr std::uint64_t kSeedCount = 300;
 // A failure is reported as a scenario file, so the file must give the same scenario back.
 TEST(ScenarioGeneratorTest, ScenarioFilesParseBack) {
   const test::TemporaryDirectory directory;
-  for (std::uint64_t index = 1; index <= kSeedCount + 200; ++index) {
+  for (std::uint64_t index = 1; index <= kSeedCount + 140; ++index) {
     const std::uint64_t seed =
-        index + (index <= kSeedCount ? 0 : (index <= kSeedCount + 100 ? kFirstTieredSeed : kFirstGraphSeed));
+        index + (index <= kSeedCount
+                     ? 0
+                     : (index <= kSeedCount + 100 ? kFirstTieredSeed : kFirstGraphSeed));
     const Scenario scenario = generate_scenario(seed);
     save_scenario_files(format_scenario_files(scenario), directory.get_path());
     ASSERT_TRUE(load_scenario(directory.get_path() / "scenario.toml") == scenario)

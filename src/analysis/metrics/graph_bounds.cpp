@@ -16,7 +16,9 @@ using graph::NodeIndex;
 using graph::NodeKind;
 using workload::NodeInstance;
 
-// Visits the nodes of each iteration in a topological order of all ranks. A faster network can change the order in which a stream selects its nodes, and so delay one. The bounds therefore use only the part of that order which is certain.
+// Visits the nodes of each iteration in a topological order of all ranks. A faster network can
+// change the order in which a stream selects its nodes, and so delay one. The bounds therefore use
+// only the part of that order which is certain.
 class GraphPropagator {
  public:
   GraphPropagator(const StepBounds& bounds, std::uint32_t traffic_block)
@@ -24,7 +26,7 @@ class GraphPropagator {
         layout_(bounds.get_plan().find_graph_layout(traffic_block)),
         graph_(&layout_->get_graph()),
         collectives_(bounds, traffic_block),
- orders_(graph_->get_programs().begin(), graph_->get_programs().end()) {}
+        orders_(graph_->get_programs().begin(), graph_->get_programs().end()) {}
 
   GraphBounds compute_bounds(std::vector<Picoseconds> rank_starts) && {
     std::uint64_t instance_count = 0;
@@ -70,8 +72,8 @@ class GraphPropagator {
     return state_offsets_[instance.rank] + instance.node;
   }
   [[nodiscard]] const StreamOrder& get_order(graph::Rank rank) const {
- return orders_[graph_->get_program_index(rank)];
-}
+    return orders_[graph_->get_program_index(rank)];
+  }
   Picoseconds& get_start(NodeInstance instance) {
     return result_
         .node_starts[result_.node_offsets[instance.rank] + layout_->get_instance_index(instance)];
@@ -82,8 +84,8 @@ class GraphPropagator {
     for (const NodeIndex node : program.get_roots()) {
       get_start({rank, iteration, node}) = result_.rank_ends[rank];
       if (get_order(rank).get_predecessor_count(node) == 0) {
- ready_nodes_.push_back({rank, iteration, node});
-}
+        ready_nodes_.push_back({rank, iteration, node});
+      }
     }
   }
 

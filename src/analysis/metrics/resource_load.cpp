@@ -68,7 +68,8 @@ void ResourceLoadBuilder::add_segment(NicId nic, std::uint32_t traffic_block,
     const std::vector<Demand> sorted = std::move(segment);
     chain_.pop_back();
     for (auto begin = sorted.begin(); begin != sorted.end();) {
-      const auto end = std::ranges::upper_bound(begin, sorted.end(), begin->start, {}, &Demand::start);
+      const auto end =
+          std::ranges::upper_bound(begin, sorted.end(), begin->start, {}, &Demand::start);
       chain_.emplace_back(std::exchange(begin, end), end);
     }
   } else if (plan.get_config(traffic_block).round_count > 1) {

@@ -29,8 +29,9 @@ std::uint32_t Graph::count_members_per_host(std::uint32_t communicator,
 }
 
 std::uint64_t Graph::compute_memory_size() const {
-  std::uint64_t size = bindings_.size() * sizeof(Binding) + members_.size() * sizeof(Member) +
-                       (2 * program_indexes_.size() + member_offsets_.size()) * sizeof(std::uint32_t);
+  std::uint64_t size =
+      bindings_.size() * sizeof(Binding) + members_.size() * sizeof(Member) +
+      (2 * program_indexes_.size() + member_offsets_.size()) * sizeof(std::uint32_t);
   for (const Program& program : programs_) {
     size += program.compute_memory_size();
   }

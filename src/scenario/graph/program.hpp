@@ -99,7 +99,8 @@ class Program {
 
   [[nodiscard]] std::uint64_t compute_memory_size() const {
     return sections_.size() * sizeof(Section) + stored_nodes_.size() * sizeof(StoredNode) +
-           (distances_.size() + roots_.size() + slot_offsets_.size() + slot_nodes_.size()) * sizeof(std::uint32_t);
+           (distances_.size() + roots_.size() + slot_offsets_.size() + slot_nodes_.size()) *
+               sizeof(std::uint32_t);
   }
   [[nodiscard]] std::uint64_t compute_hash() const;
   bool operator==(const Program&) const = default;

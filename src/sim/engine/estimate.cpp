@@ -450,11 +450,13 @@ std::uint64_t estimate_model_memory_size(const Model& model) {
   for (std::uint32_t index = 0; index < model.scenario.traffic.size(); ++index) {
     // The writer of the outputs has a plan of its own.
     if (const workload::GraphLayout* layout = model.environment.plan.find_graph_layout(index)) {
-      graph_size += layout->get_graph().compute_memory_size() + 2 * layout->compute_memory_size() +
-                    metrics::estimate_graph_bounds_size(*layout, model.scenario.faults.empty() ? 1 : 2);
+      graph_size +=
+          layout->get_graph().compute_memory_size() + 2 * layout->compute_memory_size() +
+          metrics::estimate_graph_bounds_size(*layout, model.scenario.faults.empty() ? 1 : 2);
     }
   }
-  return kProcessBaseSize + graph_size + 2 * row_count * (sizeof(ListedWrite) + sizeof(workload::PeerEdge)) +
+  return kProcessBaseSize + graph_size +
+         2 * row_count * (sizeof(ListedWrite) + sizeof(workload::PeerEdge)) +
          model.scenario.fabric.get_nic_count() *
              (kModelBytesPerNic + kModelBytesPerNicAndBlock * model.scenario.traffic.size());
 }

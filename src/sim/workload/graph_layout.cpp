@@ -55,7 +55,7 @@ struct GraphLayout::Cursor {
 
 GraphLayout::GraphLayout(const Scenario& scenario, const TrafficBlock& block)
     : id_(generate_layout_id()),
- block_(&block),
+      block_(&block),
       graph_(&*block.graph),
       intra_host_latency_(scenario.fabric.get_unloaded_round_trip(Distance::kPod) / 2) {
   const std::vector<std::uint32_t> hosts = block.hosts.list_hosts();
@@ -77,7 +77,8 @@ std::uint64_t GraphLayout::compute_memory_size() const {
                        compute_factors_.size() * sizeof(double) +
                        members_per_host_.size() * sizeof(std::uint32_t);
   for (const Table& table : tables_) {
-    size += table.sections.size() * sizeof(Section) + table.positions.size() * sizeof(TransferPosition);
+    size +=
+        table.sections.size() * sizeof(Section) + table.positions.size() * sizeof(TransferPosition);
   }
   return size;
 }
@@ -143,7 +144,8 @@ GraphLayout::Cursor& GraphLayout::seek_write(graph::Rank rank, EdgeDirection dir
       index - cursor.begin >= cursor.map->get_write_count()) {
     const bool is_outgoing = direction == EdgeDirection::kOutgoing;
     const Sequence sequence = is_outgoing ? &TransferIndexes::outgoing : &TransferIndexes::incoming;
-    const TransferPosition& position = cursor.part.emplace(find_part(rank, sequence, index)).position;
+    const TransferPosition& position =
+        cursor.part.emplace(find_part(rank, sequence, index)).position;
     cursor.layout_id = id_;
     cursor.begin = position.begin.*sequence;
     cursor.map = is_outgoing ? &position.maps->sends : &position.maps->receives;

@@ -144,7 +144,8 @@ class GraphLayout {
   [[nodiscard]] GraphWrite describe_write(graph::Rank rank, EdgeDirection direction,
                                           std::uint32_t index) const;
   // What a collective library would tell the transport about an outgoing write.
-  [[nodiscard]] transport::AllToAllHint get_all_to_all_hint(graph::Rank rank, std::uint32_t index) const;
+  [[nodiscard]] transport::AllToAllHint get_all_to_all_hint(graph::Rank rank,
+                                                            std::uint32_t index) const;
   // The later rounds of its channel, if the write is part of a ring.
   [[nodiscard]] std::uint32_t count_later_rounds(graph::Rank rank, std::uint32_t index) const;
   [[nodiscard]] PartTransfer find_write(graph::Rank rank, EdgeDirection direction,
@@ -190,7 +191,8 @@ class GraphLayout {
   struct Cursor;
 
   // Moves the calling thread's cursor for `direction` to the part that has write `index`.
-  [[nodiscard]] Cursor& seek_write(graph::Rank rank, EdgeDirection direction, std::uint32_t index) const;
+  [[nodiscard]] Cursor& seek_write(graph::Rank rank, EdgeDirection direction,
+                                   std::uint32_t index) const;
   [[nodiscard]] const Table& get_table(graph::Rank rank) const {
     return tables_[table_indexes_[rank]];
   }

@@ -325,7 +325,8 @@ transport::AllToAllHint TrafficPlan::get_all_to_all_hint(const PlannedWrite& wri
   constexpr std::uint64_t kSizesPerSpread = 16;
   if (const GraphLayout* graph = find_graph_layout(write.traffic_block)) {
     const Segment& segment = get_segment(write.source, write.traffic_block);
-    return graph->get_all_to_all_hint(segment.member, write.outgoing_index - segment.outgoing_begin);
+    return graph->get_all_to_all_hint(segment.member,
+                                      write.outgoing_index - segment.outgoing_begin);
   }
   const TrafficBlock& config = get_config(write.traffic_block);
   if (config.pattern != TrafficPattern::kAllToAll || config.window != 0 || config.skew != 0 ||
