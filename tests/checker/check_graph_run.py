@@ -16,12 +16,12 @@ import json
 import re
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
 # The bytes that a member of a group of n sends, for each byte of comm_size, by comm_type.
-SENT_SHARES = {
+SENT_SHARES: dict[int, Callable[[int], float]] = {
     0: lambda n: 2 * (n - 1) / n,
     2: lambda n: n - 1,
     6: lambda n: (n - 1) / n,
@@ -109,7 +109,7 @@ def decode_chakra_node(
         node = Node("collective", sent_size, tuple(group))
     else:
         node = Node(duration_ns=1000 * integers[7])
-    for data in map(iter, blobs[5]):
+    for data in (iter(blob) for blob in blobs[5]):
         while (parent := read_varint(data)) is not None:
             node.end_dependencies.append(str(parent))
     return str(integers[1]), node
