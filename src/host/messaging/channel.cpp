@@ -81,6 +81,8 @@ void Channel::handle_completion(const spray_completion& completion) {
   }
   const auto kind =
       static_cast<NotificationKind>(completion.immediate >> kNotificationValueBitCount);
+  context_.needs_acknowledgement |=
+      kind != NotificationKind::kRecords || !context_.settings.defers_acknowledgements;
   const std::uint32_t upper_bits = has_upper_bits(kind) ? upper_bits_ : 0;
   run_or_fail([&] {
     handle_notification({kind, upper_bits << kNotificationValueBitCount |
@@ -172,6 +174,7 @@ void Channel::handle_records(std::size_t offset, std::size_t size) {
   const std::size_t earlier_buffered_size = matcher_.get_buffered_size();
   for (auto bytes = receive_ring_->consume_bytes(offset, size); !bytes.empty();) {
     const Record record = take_record(bytes);
+    context_.needs_acknowledgement |= (record.header.flags & RecordHeader::kIsUnreported) == 0;
     if (record.header.kind == RecordKind::kGrant) {
       sender_.handle_grant(record.header);
     } else if (record.header.kind == RecordKind::kReadRequest) {

@@ -26,6 +26,7 @@ struct ChannelContext {
   std::size_t announced_count = 0;  // Those of them that wait for a matching receive.
   std::size_t write_count = 0;      // Outstanding writes of libspray.
   bool is_closing = false;
+  bool needs_acknowledgement = false;  // Of a write that has arrived, before the call returns.
   // Of the last unobserved transmit that has failed while `is_closing`.
   spray_write_status close_status = SPRAY_WRITE_OK;
 

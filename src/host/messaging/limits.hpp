@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -12,11 +13,13 @@ inline constexpr std::uint8_t kProtocolVersion = 3;
 // An endpoint divides kTotalRingSize among its peers' receive rings, within these bounds.
 inline constexpr std::size_t kTotalRingSize = 64 << 20;
 inline constexpr std::size_t kMinRingSize = 32 << 10;
-inline constexpr std::size_t kMaxRingSize = 512 << 10;
+inline constexpr std::size_t kMaxRingSize = 2 << 20;
 
 // A message up to this size is copied through the ring. A larger one is written directly into the
 // receive buffer, which costs a round trip.
-constexpr std::size_t compute_max_eager_size(std::size_t ring_size) { return ring_size / 4; }
+constexpr std::size_t compute_max_eager_size(std::size_t ring_size) {
+  return std::min<std::size_t>(ring_size / 4, 128 << 10);
+}
 
 // Bytes of one peer's eager messages that an endpoint buffers until receives match them. Beyond
 // that, the peer refuses inject calls. Its other sends use the rendezvous protocol for every size,

@@ -61,6 +61,8 @@ bool MessageSender::append_eager_message(const Operation& operation, RecordHeade
     header.flags |= RecordHeader::kNeedsReceipt;
   } else if (is_tentative) {
     header.flags |= RecordHeader::kNeedsReceipt | RecordHeader::kIsProbed;
+  } else if (!operation.reports_success) {
+    header.flags |= RecordHeader::kIsUnreported;
   }
   WriteQueue::Entry* entry = ring_.append_record(header, operation.buffer);
   if (entry == nullptr) {

@@ -360,7 +360,7 @@ void Messenger::flush_channels() {
       context_.receive_completions.push_back(context_.end_operation(receive, failure));
     }
   }
-  if (std::exchange(has_deferred_acknowledgements_, false)) {
+  if (std::exchange(context_.needs_acknowledgement, false)) {
     // Sends the ACKs that no grant or credit has carried, before the application sees a message.
     // The next poll repeats an error.
     spray_post_writes(endpoint_->get_handle(), nullptr, 0);
@@ -408,7 +408,6 @@ std::size_t Messenger::handle_completions(std::chrono::nanoseconds timeout) {
   }
   for (const spray_completion& completion : completions) {
     get_channel(completion.peer).handle_completion(completion);
-    has_deferred_acknowledgements_ |= completion.kind == SPRAY_COMPLETION_RECEIVE;
   }
   return completions.size();
 }

@@ -125,7 +125,6 @@ class Messenger {
   std::set<spray_peer> pending_channels_;     // Those for which Channel::needs_progress holds.
   ProgressThread& progress_thread_;
   std::exception_ptr endpoint_failure_;
-  bool has_deferred_acknowledgements_ = false;
   std::set<spray_peer> failed_sources_;   // The channels for which is_failed_source holds.
   std::set<spray_peer> blocked_senders_;  // Those for which is_sender_blocked holds.
   StallDetector stall_detector_;

@@ -22,6 +22,8 @@ struct RecordHeader {
   static constexpr std::uint16_t kNeedsReceipt = 4;
   // With kNeedsReceipt: a successful probe of the ring confirms the send too.
   static constexpr std::uint16_t kIsProbed = 8;
+  // An eager message whose success its sender does not report, so that nobody waits for its ACK.
+  static constexpr std::uint16_t kIsUnreported = 16;
 
   RecordKind kind = RecordKind::kEagerMessage;
   std::uint16_t flags = 0;  // Messages only.

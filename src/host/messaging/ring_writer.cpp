@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace spray::messaging {
+namespace {
+
+// Joining longer records would copy them again as their buffer grows, and save no packet.
+constexpr std::size_t kMaxJoinedSize = 32 << 10;
+
+}  // namespace
 
 WriteQueue::Entry* RingWriter::append_record(RecordHeader header,
                                              std::span<const std::byte> payload) {
@@ -18,7 +24,8 @@ WriteQueue::Entry* RingWriter::append_record(RecordHeader header,
   }
   const std::size_t offset = is_wrapping ? 0 : offset_;
   WriteQueue::Entry* entry = writes_.find_last_deferred_entry();
-  if (entry == nullptr || entry->write.key != key_ || entry->staged_bytes.empty() || is_wrapping) {
+  if (entry == nullptr || entry->write.key != key_ || entry->staged_bytes.empty() || is_wrapping ||
+      entry->staged_bytes.size() + size > kMaxJoinedSize) {
     entry = &writes_.append_write(
         {key_, offset}, {},
         Notification{NotificationKind::kRecords, static_cast<std::uint32_t>(offset)});

@@ -23,6 +23,10 @@ struct EndpointSettings {
   // buffer that never fails.
   bool has_directed_receive = false;
   bool has_high_priority = false;
+  // The ACK of an unreported message may wait for a reply, which halves the latency
+  // (journal/udp-small-messages.md). A process that exits without a close could then fail a message
+  // that it has received, so this is only for programs that must close.
+  bool defers_acknowledgements = false;
   // Precedes the report of a failure that loses a message. It may end the process.
   void (*handle_failure)(std::string_view cause) = [](std::string_view) {};
   // Takes an exception that no caller gets. The completions report its effect.

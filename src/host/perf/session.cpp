@@ -40,7 +40,9 @@ spray_address exchange_addresses(TcpStream& control, const spray_address& addres
 Session::Session(TcpStream control, spray_options options)
     : control_(std::move(control)),
       endpoint_(open_endpoint(control_, options)),
-      peer_(endpoint_.connect_peer(exchange_addresses(control_, endpoint_.get_address()))) {}
+      peer_(endpoint_.connect_peer(exchange_addresses(control_, endpoint_.get_address()))) {
+  endpoint_.defer_acknowledgements();  // As on TCP, a reply carries the acknowledgement.
+}
 
 void Session::begin_step(const Step& step) {
   step_ = step;

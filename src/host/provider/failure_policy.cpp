@@ -44,6 +44,9 @@ messaging::EndpointSettings read_endpoint_settings(const char* addresses) {
   auto settings =
       messaging::EndpointSettings::read_environment(addresses, messaging::kTcpTimeoutMs);
   settings.handle_failure = exit_process;
+  // mpirun ends a job of which a rank exits without MPI_Finalize, which closes the endpoint.
+  settings.defers_acknowledgements =
+      !backend::resolve_text(nullptr, "OMPI_COMM_WORLD_SIZE").empty();
   return settings;
 }
 

@@ -12,7 +12,8 @@ namespace spray::udp {
 
 BatchReceiver::BatchReceiver(const PlaneSockets& sockets)
     : sockets_(sockets),
-      buffers_(std::make_unique_for_overwrite<std::array<MessageBuffer, kMessageCount>>()) {
+      buffers_(std::make_unique_for_overwrite<std::array<MessageBuffer, kMessageCount>>()),
+      predictor_(sockets.get_address().plane_count) {
   for (std::uint32_t plane = 0; plane < sockets.get_address().plane_count; ++plane) {
     poll_descriptors_.push_back({sockets.get_socket(plane, 0), POLLIN, 0});
   }
@@ -34,6 +35,7 @@ PlaneMask BatchReceiver::poll_planes() {
   std::array<pollfd, backend::kMaxUdpPlaneCount> descriptors{};
   std::ranges::copy(poll_descriptors_, descriptors.begin());
   poll(descriptors.data(), poll_descriptors_.size(), 0);
+  round_message_count_ = 0;
   PlaneMask planes = 0;
   for (std::uint32_t plane = 0; plane < poll_descriptors_.size(); ++plane) {
     planes |= descriptors[plane].revents != 0 ? PlaneMask{1} << plane : 0;
@@ -50,6 +52,28 @@ std::span<const ReceivedDatagram> BatchReceiver::receive_batch(PlaneMask& planes
   // would leave the cache before they are placed.
   const std::size_t max_count =
       std::clamp<std::size_t>(state.small_message_count / 2, 4, kMessageCount);
+  const std::size_t count = read_messages(plane, max_count);
+  round_message_count_ += count;
+  state.is_drained = count < max_count;
+  if (state.is_drained || state.round_size >= kRoundSize) {
+    planes &= planes - 1;
+  }
+  if (planes == 0) {
+    predictor_.record_round(plane, round_message_count_);
+  }
+  return datagrams_;
+}
+
+std::span<const ReceivedDatagram> BatchReceiver::receive_predicted_message() {
+  const std::uint32_t plane = predictor_.predict_plane();
+  if (read_messages(plane, 1) != 0) {
+    predictor_.record_round(plane, 1);
+  }
+  return datagrams_;
+}
+
+std::size_t BatchReceiver::read_messages(std::uint32_t plane, std::size_t max_count) {
+  Plane& state = planes_[plane];
   // An error on a datagram socket is transient, and equivalent to an empty queue.
   const int count = recvmmsg(sockets_.get_socket(plane, 0), headers_.data(),
                              static_cast<unsigned>(max_count), 0, nullptr);
@@ -62,11 +86,7 @@ std::span<const ReceivedDatagram> BatchReceiver::receive_batch(PlaneMask& planes
     header.msg_hdr.msg_namelen = sizeof(SocketAddress);
     header.msg_hdr.msg_controllen = sizeof(MessageControl::bytes);
   }
-  state.is_drained = std::cmp_less(count, max_count);
-  if (state.is_drained || state.round_size >= kRoundSize) {
-    planes &= planes - 1;
-  }
-  return datagrams_;
+  return std::max(count, 0);
 }
 
 PlaneMask BatchReceiver::find_lagging_planes(std::chrono::nanoseconds arrival_time) const {

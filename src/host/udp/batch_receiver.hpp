@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "host/udp/plane_predictor.hpp"
 #include "host/udp/plane_sockets.hpp"
 
 namespace spray::udp {
@@ -34,6 +35,11 @@ class BatchReceiver {
   // Starts a round of receive_batch calls. Returns the planes that have a datagram, without
   // blocking.
   [[nodiscard]] PlaneMask poll_planes();
+
+  [[nodiscard]] bool has_prediction() const { return predictor_.has_prediction(); }
+  // In place of a round, and of its poll: reads one message from the predicted plane, if there is
+  // one. The result is valid until the next call.
+  [[nodiscard]] std::span<const ReceivedDatagram> receive_predicted_message();
 
   // Reads from the first of `planes` with one call that does not block, and removes that plane once
   // it is empty or has had its part of the round. The result is valid until the next call.
@@ -69,6 +75,8 @@ class BatchReceiver {
     std::array<std::byte, 65'536> data;
   };
 
+  // Fills `datagrams_`, and returns the number of messages.
+  std::size_t read_messages(std::uint32_t plane, std::size_t max_count);
   void add_message(mmsghdr& header, std::uint32_t plane);
 
   const PlaneSockets& sockets_;
@@ -78,6 +86,8 @@ class BatchReceiver {
   std::array<mmsghdr, kMessageCount> headers_{};
   std::array<Plane, backend::kMaxUdpPlaneCount> planes_;
   std::vector<ReceivedDatagram> datagrams_;
+  PlanePredictor predictor_;
+  std::size_t round_message_count_ = 0;
 };
 
 }  // namespace spray::udp

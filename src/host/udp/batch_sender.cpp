@@ -70,6 +70,18 @@ std::uint32_t BatchSender::add_data_stripe(const transport::Stripe& stripe, Peer
   return burst->plane;
 }
 
+std::span<std::byte> BatchSender::allocate_payload(std::size_t size) {
+  if (!payloads_) {
+    payloads_ = std::make_unique_for_overwrite<std::byte[]>(2 * kBatchSize + mtu_);
+  }
+  SPRAY_CHECK(payloads_size_ <= batch_size_ && !is_full_ && size <= mtu_);
+  return {&payloads_[std::exchange(payloads_size_, payloads_size_ + size)], size};
+}
+
+bool BatchSender::has_only_acks() const {
+  return std::ranges::all_of(bursts_, &Burst::has_only_acks);
+}
+
 void BatchSender::add_control_stripe(const transport::PacketHeader& header, Peer& peer) {
   SPRAY_CHECK(!is_full_);
   const std::uint32_t port_index = select_port_index(header);
@@ -175,17 +187,33 @@ void BatchSender::Datagram::encode_header() {
   }
 }
 
-// Two datagrams of any sizes form one offloaded message, which costs the host as much as one.
+// Two datagrams of any sizes form one offloaded message, which costs the host little more than one.
+// A small packet follows the ACKs in their datagram, if that needs no fragments on any path.
 void BatchSender::piggyback_acks() {
   for (Burst& ack_burst : bursts_) {
     if (!ack_burst.has_only_acks || ack_burst.datagrams.size() != 1) {
       continue;
     }
     Burst* data_burst = find_open_burst(*ack_burst.peer, std::mem_fn(&Burst::has_data));
-    if (data_burst != nullptr && data_burst->datagrams.size() == 1) {
-      data_burst->datagrams.push_back(ack_burst.datagrams.front());
-      ack_burst.datagrams.clear();
+    if (data_burst == nullptr || data_burst->datagrams.size() != 1) {
+      continue;
     }
+    Datagram& data = data_burst->datagrams.front();
+    const Datagram& acks = ack_burst.datagrams.front();
+    if (const std::size_t size = acks.payload.size() + kHeaderSize + data.payload.size();
+        size <= transport::kMinMtu && data.unencoded_member_index) {
+      data.encode_header();
+      const std::span bytes =
+          std::as_writable_bytes(std::span(data_burst->appended_headers.emplace_back()));
+      auto position = std::ranges::copy(acks.payload, bytes.begin()).out;
+      position = std::ranges::copy(data.header, position).out;
+      std::ranges::copy(data.payload, position);
+      data.header = acks.header;
+      data.payload = bytes.first(size);
+    } else {
+      data_burst->datagrams.push_back(acks);
+    }
+    ack_burst.datagrams.clear();
   }
 }
 
@@ -221,7 +249,7 @@ PlaneMask BatchSender::send_batch(Picoseconds now, const SendThreads::SideTask& 
     sockets_.finish_burst({burst.plane, burst.port_index});
   }
   bursts_.clear();
-  batch_size_ = 0;
+  batch_size_ = payloads_size_ = 0;
   is_full_ = false;
   return std::exchange(blocked_planes_, 0);
 }

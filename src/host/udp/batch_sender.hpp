@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -29,11 +30,15 @@ class BatchSender {
   // planes. `peer` and the payload must stay valid until send_batch.
   std::uint32_t add_data_stripe(const transport::Stripe& stripe, Peer& peer,
                                 std::uint32_t burst_packet_count);
+  // Returns `size` bytes for the payload of the next stripe, which are valid until send_batch.
+  [[nodiscard]] std::span<std::byte> allocate_payload(std::size_t size);
   // Adds a packet on each plane of `header`, and one on a route of Peer::working_routes if none of
   // them takes such a route.
   void add_control_stripe(const transport::PacketHeader& header, Peer& peer);
 
   [[nodiscard]] bool is_full() const { return is_full_; }
+  [[nodiscard]] bool is_empty() const { return bursts_.empty(); }
+  [[nodiscard]] bool has_only_acks() const;
 
   // Sends and empties the batch, and returns the planes whose socket buffer was full. A packet that
   // the kernel refuses is dropped, and the transport recovers it like any other loss. The caller
@@ -142,6 +147,8 @@ class BatchSender {
   // A burst is never relocated, since it points into itself.
   std::deque<Burst> burst_pool_;
   std::vector<std::reference_wrapper<Burst>> bursts_;  // Of the batch.
+  std::unique_ptr<std::byte[]> payloads_;              // Of allocate_payload.
+  std::size_t payloads_size_ = 0;
   std::uint64_t batch_count_ = 0;
   std::size_t batch_size_ = 0;
   bool is_full_ = false;

@@ -11,7 +11,7 @@ namespace spray::udp {
 namespace {
 
 // Covers the address and the layout of datagrams.
-constexpr std::uint8_t kFormatVersion = 6;
+constexpr std::uint8_t kFormatVersion = 7;
 
 struct EncodedAddress {
   backend::AddressKind kind = backend::AddressKind::kUdp;

@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "host/backend/conversion.hpp"
 #include "host/backend/random.hpp"
+#include "host/udp/pack.hpp"
 #include "host/udp/prefetch.hpp"
 
 namespace spray::udp {
@@ -21,9 +22,21 @@ constexpr transport::HostNetwork kDefaultNetwork;
 // How long a plane rests after its socket buffer was full.
 constexpr Picoseconds kBacklogDelay = std::chrono::microseconds{200};
 
-// A post this soon after a deferred batch continues that round, and does not read the sockets
-// again.
+// A post this soon after a deferred batch continues that round: it does not read the sockets again,
+// and carries the ACKs.
 constexpr std::chrono::microseconds kMaxReplyDelay{20};
+
+// Posts are held for about the time of ten sends, or until they fill a batch. Two writes in flight
+// keep a peer busy for that long.
+constexpr std::chrono::microseconds kMaxHoldTime{50};
+constexpr std::uint64_t kMaxHeldSize = 4 * transport::HostNetwork::kBurstSize;
+constexpr std::uint32_t kMinWriteCountForHold = 2;
+
+// While one plane is read on a prediction, a datagram on another waits this long at most.
+constexpr std::chrono::microseconds kMaxPredictionTime{20};
+// A caller polls until its queue is empty before it replies. In such an exchange, the next datagram
+// cannot follow this soon after a completion.
+constexpr std::chrono::microseconds kMinPredictedGap{3};
 
 // With this many completions unpolled, the driver drops data, so that peers cannot exhaust memory.
 constexpr std::size_t kMaxCompletionCount = std::size_t{2} * SPRAY_MAX_OUTSTANDING_WRITES;
@@ -91,11 +104,17 @@ Driver::Driver(const backend::Options& options)
       close_handshake_(sockets_, peers_, endpoint_, port_checker_, options.timeout),
       max_answer_age_(options.timeout / 2),
       wall_time_(std::chrono::steady_clock::now()),
-      clock_(wall_time_, kDefaultNetwork.max_scheduling_delay) {}
+      clock_(wall_time_, kDefaultNetwork.max_scheduling_delay),
+      posts_(endpoint_, flow_control_.get_window_limiter(), completions_, profile_.config.mtu) {}
 
 bool Driver::register_region(spray_key key, std::span<std::byte> memory) {
   return endpoint_.register_region(key, reinterpret_cast<std::uintptr_t>(memory.data()),
                                    memory.size());
+}
+
+bool Driver::revoke_region(spray_key key) {
+  packs_.handle_revocation(key);
+  return endpoint_.revoke_region(key);
 }
 
 spray_peer Driver::connect_peer(const spray_address& address) {
@@ -119,28 +138,29 @@ void Driver::plan_drain(const transport::DrainedComponent& component, Picosecond
 
 void Driver::reset_peer(spray_peer peer) {
   check_peer(peer);
-  peers_.get_peer(peer).is_in_error_state = false;
+  posts_.clear_error_state(peer);
 }
 
-void Driver::post_writes(std::span<const spray_write> writes) {
+bool Driver::post_writes(std::span<const spray_write> writes, bool may_hold) {
   for (const spray_write& write : writes) {
     check_peer(write.peer);
   }
+  may_hold = may_hold && !writes.empty() && !deferral_time_;
   advance_clock();
-  if (endpoint_.get_next_deadline() <= clock_.get_time() &&
+  for (const spray_write& write : writes) {
+    may_hold = may_hold && posts_.count_transport_writes(write.peer) >= kMinWriteCountForHold;
+    posts_.add_write(write);
+  }
+  if (may_hold && posts_.get_new_size() < kMaxHeldSize && wall_time_ < hold_end_time_) {
+    hold_end_time_ = std::min(hold_end_time_, wall_time_ + kMaxHoldTime);
+    return true;
+  }
+  if ((hold_end_time_ != WallTime::max() || endpoint_.get_next_deadline() <= clock_.get_time()) &&
       (!deferral_time_ || wall_time_ > *deferral_time_ + kMaxReplyDelay)) {
     receive_round();  // As in make_progress.
-    collect_completions();
-  }
-  for (const spray_write& write : writes) {
-    if (peers_.get_peer(write.peer).is_in_error_state) {
-      completions_.push_back(backend::make_failed_completion(write, SPRAY_WRITE_FLUSHED));
-    } else {
-      endpoint_.post_write(backend::convert_write(write), clock_.get_time());
-      flow_control_.get_window_limiter().record_post(write.peer, write.size, wall_time_);
-    }
   }
   send_batch();
+  return false;
 }
 
 spray_counters Driver::get_counters() const {
@@ -154,17 +174,42 @@ spray_counters Driver::get_counters() const {
 bool Driver::make_progress(bool defers_sending) {
   // Receiving comes first, so that no timer expires on an acknowledgement that has arrived.
   advance_clock();
-  const bool has_received = receive_round();
+  if (defers_sending && deferral_time_ && wall_time_ < *deferral_time_ + kMinPredictedGap &&
+      receiver_.has_prediction()) {
+    return false;
+  }
+  const bool has_received = can_skip_round() ? receive_predicted_message() : receive_round();
   if (defers_sending && has_received && !deferral_time_) {
+    has_new_receive_completion_ = false;
     collect_completions();
-    if (std::ranges::find(completions_, SPRAY_COMPLETION_RECEIVE, &spray_completion::kind) !=
-        completions_.end()) {
-      visible_completion_count_ = completions_.size();
+    if (has_new_receive_completion_) {
+      visible_completion_count_ = completions_.get_size();
       deferral_time_ = wall_time_;
       return true;
     }
   }
-  return send_batch() || has_received;
+  return send_batch(/*holds_acks=*/defers_sending && !has_received && deferral_time_ &&
+                    wall_time_ <= *deferral_time_ + kMaxReplyDelay) ||
+         has_received;
+}
+
+// The ACKs of a deferred batch are due, but they are no timer.
+bool Driver::can_skip_round() const {
+  return receiver_.has_prediction() && wall_time_ <= round_time_ + kMaxPredictionTime &&
+         deferred_queries_.empty() &&
+         (deferral_time_ || endpoint_.get_next_deadline() > clock_.get_time());
+}
+
+bool Driver::receive_predicted_message() {
+  const std::span datagrams = receiver_.receive_predicted_message();
+  if (datagrams.empty()) {
+    return false;
+  }
+  for (const ReceivedDatagram& datagram : datagrams) {
+    handle_datagram(datagram);
+  }
+  finish_round();
+  return true;
 }
 
 void Driver::begin_close() {
@@ -182,6 +227,7 @@ std::optional<WallTime> Driver::continue_close() {
 }
 
 bool Driver::receive_round() {
+  round_time_ = wall_time_;
   const std::size_t query_count = deferred_queries_.size();
   const PlaneMask readable_planes = receiver_.poll_planes();
   for (PlaneMask planes = readable_planes; planes != 0;) {
@@ -190,9 +236,14 @@ bool Driver::receive_round() {
     }
   }
   handle_deferred_queries(query_count);
+  finish_round();
+  return readable_planes != 0;
+}
+
+void Driver::finish_round() {
+  packs_.restore_order();
   flow_control_.finish_round(clock_.get_time());
   route_search_.send_due_stage(clock_.get_time());
-  return readable_planes != 0;
 }
 
 void Driver::handle_deferred_queries(std::size_t count) {
@@ -211,11 +262,12 @@ void Driver::handle_deferred_queries(std::size_t count) {
 }
 
 std::size_t Driver::take_completions(std::span<spray_completion> completions) {
-  const auto count =
-      static_cast<std::ptrdiff_t>(std::min(completions.size(), visible_completion_count_));
+  const std::size_t count = std::min(completions.size(), visible_completion_count_);
   visible_completion_count_ -= count;
-  std::copy_n(completions_.begin(), count, completions.begin());
-  completions_.erase(completions_.begin(), completions_.begin() + count);
+  for (spray_completion& completion : completions.first(count)) {
+    completion = completions_[0];
+    completions_.pop_front();
+  }
   return count;
 }
 
@@ -371,7 +423,13 @@ bool Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
     if (transport::is_data_class(packet->header)) {
       packet->member.plane = static_cast<std::uint8_t>(datagram.plane);
       packet->member.marks |= datagram.has_congestion_mark ? PacketMarks::kEcn : 0;
-      handle_packet(*packet, std::exchange(bytes, {}));
+      const bool is_packed = is_pack(packet->header);
+      const bool is_intact = (packet->member.marks & PacketMarks::kCorruptPayload) == 0;
+      if (is_packed && !PackReceiver::convert_header(packet->header, bytes, is_intact)) {
+        ++malformed_count_;
+        return false;
+      }
+      handle_packet(*packet, std::exchange(bytes, {}), is_packed);
     } else if (flow_control_.is_stale_request(packet->header, datagram.arrival_time)) {
       flow_control_.send_keepalive(source, datagram.plane, wall_time_);
     } else {
@@ -387,7 +445,7 @@ bool Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
 }
 
 void Driver::handle_packet(const transport::DecodedPacket& packet,
-                           std::span<const std::byte> payload) {
+                           std::span<const std::byte> payload, bool is_pack) {
   const auto& [header, member] = packet;
   malformed_count_ += (member.marks & PacketMarks::kCorruptPayload) != 0 ? 1 : 0;
   Peer& peer = peers_.get_peer(header.source);
@@ -395,7 +453,7 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
   peer.last_packet_time = wall_time_;
   if (header.kind == transport::PacketKind::kData) {
     peer.has_sent_data = true;
-    if ((is_closing_ || completions_.size() >= kMaxCompletionCount) &&
+    if ((is_closing_ || completions_.get_size() >= kMaxCompletionCount) &&
         !endpoint_.is_placed(header, member.index)) {
       return;
     }
@@ -409,17 +467,30 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
   }
   evidence_.count_arrival(header, member);
   const auto placement = endpoint_.handle_packet(header, member, clock_.get_time());
-  if (placement && placement->size != 0) {
-    SPRAY_CHECK(placement->size == payload.size() && !is_closing_);
+  if (!placement) {
+    return;
+  }
+  SPRAY_CHECK(!is_closing_);
+  if (is_pack) {
+    packs_.place_pack(header, placement->address, payload);
+    return;
+  }
+  packs_.record_packet(header, member.index);
+  if (placement->size != 0) {
+    SPRAY_CHECK(placement->size == payload.size());
     prefetch_later_payload<true>(placement->address, payload.size());
     std::memcpy(reinterpret_cast<void*>(placement->address), payload.data(), payload.size());
   }
 }
 
-bool Driver::send_batch() {
-  deferral_time_.reset();
+bool Driver::send_batch(bool holds_acks) {
   peers_.complete_addresses();
   const Picoseconds now = clock_.get_time();
+  collect_completions();
+  hold_end_time_ = WallTime::max();
+  if (!is_closing_) {
+    posts_.submit_writes(now, wall_time_);
+  }
   bool has_sent = false;
   transport::Stripe stripe;
   while (!sender_.is_full() && endpoint_.get_next_deadline() <= now &&
@@ -438,7 +509,12 @@ bool Driver::send_batch() {
   drain_observations();
   // The application can take these only after the batch, which points to their sources, has left.
   collect_completions();
-  visible_completion_count_ = completions_.size();
+  visible_completion_count_ = completions_.get_size();
+  if (holds_acks && sender_.has_only_acks()) {
+    return false;
+  }
+  deferral_time_.reset();
+  has_sent |= !sender_.is_empty();
   if (has_sent) {
     const PlaneMask blocked_planes = sender_.send_batch(now, [this] {
       advance_clock();
@@ -474,6 +550,11 @@ void Driver::add_stripe(transport::Stripe& stripe) {
         path_mtu_.record_loss(peer, transport::get_payload_size(header, 0, profile_.config.mtu),
                               now);
       }
+    }
+    if (is_pack(header)) {
+      const std::span payload = sender_.allocate_payload(header.data.write_size);
+      posts_.encode_pack(stripe, payload);
+      stripe.source_address = reinterpret_cast<std::uintptr_t>(payload.data());
     }
     const std::uint32_t plane =
         sender_.add_data_stripe(stripe, peer, endpoint_.get_plane_burst_size(header.destination));
@@ -515,13 +596,17 @@ void Driver::drain_observations() {
 
 void Driver::collect_completions() {
   while (const std::optional<transport::Completion> completion = endpoint_.poll_completion()) {
-    if (completion->status != transport::WriteStatus::kOk) {
-      peers_.get_peer(completion->peer).is_in_error_state = true;
-    }
+    const std::uint32_t earlier_count = completions_.get_size();
     if (completion->kind == transport::CompletionKind::kSend) {
-      flow_control_.get_window_limiter().record_completion(completion->peer, wall_time_);
+      posts_.handle_completion(*completion, wall_time_);
+      continue;
     }
-    completions_.push_back(backend::convert_completion(*completion));
+    if (completion->size == 0) {
+      packs_.deliver_pack(*completion, completions_);
+    } else {
+      completions_.append() = backend::convert_completion(*completion);
+    }
+    has_new_receive_completion_ |= completions_.get_size() != earlier_count;
   }
 }
 

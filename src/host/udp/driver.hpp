@@ -10,8 +10,10 @@
 #include "host/udp/close_handshake.hpp"
 #include "host/udp/flow_control.hpp"
 #include "host/udp/fragments.hpp"
+#include "host/udp/pack_receiver.hpp"
 #include "host/udp/peer_table.hpp"
 #include "host/udp/plane_sockets.hpp"
+#include "host/udp/post_queue.hpp"
 #include "host/udp/protocol_clock.hpp"
 #include "host/udp/route_search.hpp"
 #include "host/udp/silence_monitor.hpp"
@@ -31,12 +33,14 @@ class Driver {
 
   [[nodiscard]] spray_address get_address() const { return encode_address(sockets_.get_address()); }
   [[nodiscard]] bool register_region(spray_key key, std::span<std::byte> memory);
-  [[nodiscard]] bool revoke_region(spray_key key) { return endpoint_.revoke_region(key); }
+  [[nodiscard]] bool revoke_region(spray_key key);
   [[nodiscard]] spray_peer connect_peer(const spray_address& address);
   void reset_peer(spray_peer peer);
   void plan_drain(const transport::DrainedComponent& component, Picoseconds delay,
                   Picoseconds duration);
-  void post_writes(std::span<const spray_write> writes);
+  // With `may_hold`, the caller will soon make another call, and writes behind several outstanding
+  // ones may wait for it. Returns whether they do.
+  bool post_writes(std::span<const spray_write> writes, bool may_hold = false);
   [[nodiscard]] spray_counters get_counters() const;
   [[nodiscard]] const std::vector<transport::PlaneEvidence>& get_plane_evidence() const {
     return evidence_.get_planes();
@@ -44,7 +48,8 @@ class Driver {
 
   // Receives one batch from each plane, runs the timers and sends one batch. Returns whether it
   // received or sent anything. With `defers_sending`, it returns before the batch if a write of a
-  // peer has completed; the next call or post sends it.
+  // peer has completed; the next call or post sends it, except that ACKs wait kMaxReplyDelay for a
+  // post.
   bool make_progress(bool defers_sending = false);
 
   // make_progress is due at this time, or earlier if one of get_poll_descriptors() is readable.
@@ -54,6 +59,11 @@ class Driver {
   [[nodiscard]] std::span<const pollfd> get_poll_descriptors() const {
     return receiver_.get_poll_descriptors();
   }
+
+  // Of the latest reading of all sockets.
+  [[nodiscard]] WallTime get_round_time() const { return round_time_; }
+  // Whether post_writes has held a write for as long as it may.
+  [[nodiscard]] bool has_overdue_post(WallTime now) const { return now >= hold_end_time_; }
 
   [[nodiscard]] bool has_completion() const { return visible_completion_count_ != 0; }
   [[nodiscard]] std::size_t take_completions(std::span<spray_completion> completions);
@@ -74,7 +84,8 @@ class Driver {
 
   void check_peer(spray_peer peer) const;
   [[nodiscard]] Picoseconds get_protocol_deadline() const {
-    if (!deferred_queries_.empty() || visible_completion_count_ != completions_.size()) {
+    if (!deferred_queries_.empty() || visible_completion_count_ != completions_.get_size() ||
+        (posts_.has_new_writes() && !is_closing_) || !sender_.is_empty()) {
       return Picoseconds{0};
     }
     return std::min({endpoint_.get_next_deadline(), flow_control_.get_next_deadline(),
@@ -83,6 +94,10 @@ class Driver {
   void advance_clock();
   // Returns whether a socket was readable.
   bool receive_round();
+  [[nodiscard]] bool can_skip_round() const;
+  // Returns whether there was one.
+  bool receive_predicted_message();
+  void finish_round();
   // Handles those of the first `count` deferred queries that no earlier datagram can follow.
   void handle_deferred_queries(std::size_t count);
   void handle_datagram(const ReceivedDatagram& datagram);
@@ -93,8 +108,10 @@ class Driver {
   void handle_fragment(NicId source, ReceivedDatagram datagram);
   // Returns false if `datagram` is malformed.
   bool handle_packets(NicId source, const ReceivedDatagram& datagram);
-  void handle_packet(const transport::DecodedPacket& packet, std::span<const std::byte> payload);
-  bool send_batch();
+  void handle_packet(const transport::DecodedPacket& packet, std::span<const std::byte> payload,
+                     bool is_pack = false);
+  // With `holds_acks`, a batch of only ACKs stays in `sender_`.
+  bool send_batch(bool holds_acks = false);
   void add_stripe(transport::Stripe& stripe);
   void drain_observations();
   void collect_completions();
@@ -117,11 +134,16 @@ class Driver {
   WallTime::duration max_answer_age_;
   WallTime wall_time_;
   ProtocolClock clock_;
-  std::deque<spray_completion> completions_;
+  PostQueue::CompletionQueue completions_;
+  PostQueue posts_;
+  PackReceiver packs_;
   // The application gets a completion only after the ACK of its write has left.
   std::size_t visible_completion_count_ = 0;
   std::deque<DeferredQuery> deferred_queries_;
   std::optional<WallTime> deferral_time_;  // Set while a batch is deferred.
+  WallTime hold_end_time_ = WallTime::max();
+  WallTime round_time_ = WallTime::min();
+  bool has_new_receive_completion_ = false;
   bool is_closing_ = false;
   bool has_final_acknowledgements_ = false;
   std::uint64_t retransmission_count_ = 0;  // The endpoint's, at the latest stripe.

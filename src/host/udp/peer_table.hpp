@@ -66,8 +66,7 @@ struct Peer {
   WallTime next_address_request_time;
   // PlaneSockets takes each plane's next hop as usable until then.
   mutable std::array<WallTime, backend::kMaxUdpPlaneCount> next_neighbor_check_times;
-  bool needs_introduction = true;  // No datagram has arrived from the peer.
-  bool is_in_error_state = false;
+  bool needs_introduction = true;        // No datagram has arrived from the peer.
   std::uint32_t sent_notice_number = 0;  // Of the latest pause or admission in each direction.
   std::uint32_t received_notice_number = 0;
   WallTime next_keepalive_time;

@@ -13,6 +13,10 @@ class SpinPolicy {
   // Exceeds a local round trip, and the cost of a wake-up.
   static constexpr std::chrono::microseconds kSpinTime{200};
 
+  // A yield delays the reading of a datagram by about a microsecond, so a wait that is as short as
+  // a local round trip has none.
+  static constexpr std::chrono::microseconds kYieldDelay{15};
+
   // A longer yield has lost a time slice to another thread, which a sleeping thread would have
   // preempted on its wake-up. Threads then sleep at once for kContentionTime.
   static constexpr std::chrono::microseconds kMaxYieldTime{500};
@@ -36,6 +40,9 @@ class SpinPolicy {
     return long_wait_count_ < kMaxLongWaitCount && now >= contention_end_ &&
            now - *idle_start_ < kSpinTime;
   }
+
+  // Follows a record_idle_poll that has returned true.
+  [[nodiscard]] bool should_yield(WallTime now) const { return now - *idle_start_ >= kYieldDelay; }
 
   void record_yield(WallTime start, WallTime end) {
     if (end - start > kMaxYieldTime) {

@@ -24,12 +24,20 @@ using Clock = std::chrono::steady_clock;
 // The application counts as polling for this long after a poll returned.
 constexpr auto kPollingGap = 50us;
 
-// Polls that only take queued completions, and posts, read no socket. After this long without a
-// call that did, the progress thread leaves standby.
+// Polls that only take queued completions, and most posts, read no socket. After this long without
+// a call that did, the progress thread leaves standby.
 constexpr auto kMaxProgressGap = 2ms;
 
 // How often the progress thread checks that the application is still polling.
 constexpr auto kStandbyPeriod = 500us;
+
+// A post this soon after the previous call belongs to a stream of calls, and may be held.
+constexpr auto kMaxCallGap = 10us;
+
+// A held post waits for the progress thread if the calls end. Its standby has this period from a
+// hold until kHoldMemory after it.
+constexpr auto kShortStandbyPeriod = 100us;
+constexpr auto kHoldMemory = 10ms;
 
 // Keeps the progress thread in standby during its life, and for kPollingGap more. It starts before
 // the wait for the driver's lock, or the two threads would take turns, with a wake-up each time.
@@ -93,15 +101,25 @@ class UdpBackend final : public backend::Backend {
   }
 
   void post_writes(std::span<const spray_write> writes) override {
-    // The time to send a batch, a millisecond without offload, is no gap in the polling.
+    // The time to send a batch, a millisecond without offload, is no gap in the polling. A
+    // stream of posts counts as polling too.
     std::optional<PollingScope> polling;
-    if (Clock::now() < polling_end_.load(std::memory_order_relaxed)) {
+    const WallTime now = Clock::now();
+    const WallTime last_call_time = last_call_time_.load(std::memory_order_relaxed);
+    if (now <
+        std::max(polling_end_.load(std::memory_order_relaxed), last_call_time + kPollingGap)) {
       polling.emplace(polling_end_);
     }
     const auto lock = lock_driver();
     check_failure();
-    spin_policy_.record_activity(Clock::now());
-    driver_.post_writes(writes);
+    spin_policy_.record_activity(now);
+    const bool is_held = driver_.post_writes(writes, now < last_call_time + kMaxCallGap);
+    last_call_time_.store(is_held ? now : Clock::now(), std::memory_order_relaxed);
+    max_standby_end_.store(driver_.get_round_time() + kMaxProgressGap, std::memory_order_relaxed);
+    if (is_held && now > last_hold_time_.load(std::memory_order_relaxed) + kHoldMemory / 2) {
+      last_hold_time_.store(now, std::memory_order_relaxed);
+      wake_thread();
+    }
     notify_sleepers();
   }
 
@@ -112,10 +130,11 @@ class UdpBackend final : public backend::Backend {
       auto lock = lock_driver();
       check_failure();
       const WallTime start_time = Clock::now();
-      const bool has_backlog = driver_.has_completion();
+      const bool has_backlog = driver_.has_completion() && !driver_.has_overdue_post(start_time);
       const bool is_active = has_backlog || driver_.make_progress(defers_acknowledgements_);
       const std::size_t count = driver_.take_completions(completions);
       const WallTime now = Clock::now();
+      last_call_time_.store(now, std::memory_order_relaxed);
       if (!has_backlog) {
         max_standby_end_.store(now + kMaxProgressGap, std::memory_order_relaxed);
       }
@@ -165,6 +184,9 @@ class UdpBackend final : public backend::Backend {
 
   // The peer may be waiting for this processor.
   void yield_processor(std::unique_lock<std::mutex>& lock, WallTime now) {
+    if (!spin_policy_.should_yield(now)) {
+      return;
+    }
     lock.unlock();
     std::this_thread::yield();
     const WallTime end = Clock::now();
@@ -227,7 +249,8 @@ class UdpBackend final : public backend::Backend {
     const WallTime now = Clock::now();
     if (now < std::min(polling_end_.load(std::memory_order_relaxed),
                        max_standby_end_.load(std::memory_order_relaxed))) {
-      sleep_until(now + kStandbyPeriod, false);
+      const bool may_hold = now < last_hold_time_.load(std::memory_order_relaxed) + kHoldMemory;
+      sleep_until(now + (may_hold ? kShortStandbyPeriod : kStandbyPeriod), false);
       return;
     }
     auto lock = lock_driver();
@@ -256,6 +279,8 @@ class UdpBackend final : public backend::Backend {
   std::condition_variable completion_event_;
   std::atomic<WallTime> polling_end_ = WallTime::min();
   std::atomic<WallTime> max_standby_end_ = WallTime::min();
+  std::atomic<WallTime> last_call_time_ = WallTime::min();  // The end of a post or a poll.
+  std::atomic<WallTime> last_hold_time_ = WallTime::min();  // Or up to kHoldMemory / 2 earlier.
   std::atomic<bool> defers_acknowledgements_ = false;
   std::atomic<bool> is_stopping_ = false;
   FileDescriptor wake_event_;
