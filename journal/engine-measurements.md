@@ -30,3 +30,9 @@ What remains is the alternative "a dead leaf is all its links", fitted to 12,000
 - **One NIC run a window, exactly.** A NIC's second half needs the first half of every NIC of its leaf that can send to it. Any of them can, if only a control packet, so no order of the NICs avoids the second load of their state.
 - **A window that counts the NIC's latency.** ACKs have no fetch, so typical hardware would get 4.6 us, not 5.2: 13% fewer windows, and none with ideal hardware.
 - **Threads within a leaf.** The planes' ports are independent, but are only a third of the work. The NICs share the stripe table, the recorder and the output buffers.
+
+## The suspects' search, again
+
+On step.toml it is 2.9 s on one thread, in 5.5 million trials of 130,000 fits; at full size 3 s, in 500,000 fits of mostly one or two events.
+Caching each population's exposure for the union of the events asked so far gave equal suspects, 18% less time on step.toml and nothing at full size, so it was dropped.
+The alternatives of one component could run on threads, but the largest is half of them all, and the components depend on each other: about 1.6 times at best.
