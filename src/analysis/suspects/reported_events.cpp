@@ -8,7 +8,7 @@ namespace spray::suspects {
 namespace {
 
 // Of one signal: all at one switch, and the doubtful ones in one plane.
-constexpr double kMaxEpochEventCount = 256.0;
+constexpr double kMaxEpochEventCount = 32.0;
 // And in the whole run: all on one link, and the doubtful ones in one plane.
 constexpr double kMaxLinkEventCount = 64.0;
 constexpr double kMaxDoubtfulEventCount = 2048.0;
