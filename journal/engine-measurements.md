@@ -36,3 +36,16 @@ What remains is the alternative "a dead leaf is all its links", fitted to 12,000
 On step.toml it is 2.9 s on one thread, in 5.5 million trials of 130,000 fits; at full size 3 s, in 500,000 fits of mostly one or two events.
 Caching each population's exposure for the union of the events asked so far gave equal suspects, 18% less time on step.toml and nothing at full size, so it was dropped.
 The alternatives of one component could run on threads, but the largest is half of them all, and the components depend on each other: about 1.6 times at best.
+
+What paid was fewer events. I had assumed that the limits were needed for accuracy, and had never varied them.
+
+| Change | step.toml | Main job | Field job, 2,048 hosts and 655 dead links |
+| --- | --: | --: | --: |
+| Before (CPU seconds on a loaded machine) | 2.9 to 4.0 | 2.7 to 3.7 | 8.0 |
+| 32 reported events for each switch and epoch, not 256 | 1.0 to 1.5 | 1.0 to 1.6 | 6.5 to 7.6 |
+| 32 for each link of a run with many, not 64. With 16 it confirms 651 of the 652, with 12 only 633 | | | 4.1 |
+| No second search for a component whose events' probabilities are unchanged, and hashes that ignore rounding errors | 0.9 | 0.9 | 40% fewer trials in later rounds |
+| The joined departures in one array | A join of 0.25 s takes about 0.18 | | |
+
+To test the first, 600 survey seeds ran with logs 32 times sparser than usual. With 256, 64 and 32 events they confirmed 75.9%, 75.6% and 76.6% of the lasting faults, and 3 healthy rows each.
+The field job's search is still linear in its dead links and on one thread: about 30 s at full size, by extrapolation.

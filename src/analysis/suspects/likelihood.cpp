@@ -215,12 +215,17 @@ Likelihood::Fit Likelihood::fit_signal(ComponentId component,
   return best;
 }
 
+// The rounding errors of adding and removing hypotheses must not change it.
+std::uint64_t Likelihood::hash_event(EventId id) const {
+  return mix_bits((std::uint64_t{id} + 1) << 32 |
+                  std::bit_cast<std::uint32_t>(static_cast<float>(1 - survivals_[id])));
+}
+
 double Likelihood::compute_gain(ComponentId component, std::span<const ComponentEvent> events,
                                 bool extends_fault) {
   std::uint64_t key = hash_values(component, extends_fault);
   for (const ComponentEvent& event : events) {
-    key += mix_bits(mix_bits(std::uint64_t{event.id} + 1) +
-                    std::bit_cast<std::uint64_t>(survivals_[event.id]));
+    key += hash_event(event.id);
   }
   CachedValue& entry = gains_[key & (gains_.size() - 1)];
   if (entry.key != key) {

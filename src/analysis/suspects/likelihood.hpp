@@ -50,6 +50,8 @@ class Likelihood {
   void set_survival(EventId id, double survival) { survivals_[id] = survival; }
   // The most that any hypothesis can gain from the event.
   [[nodiscard]] double compute_max_gain(EventId id) const;
+  // Of the event and its survival.
+  [[nodiscard]] std::uint64_t hash_event(EventId id) const;
 
   struct Fit {
     double gain = 0.0;

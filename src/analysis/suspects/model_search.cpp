@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "analysis/suspects/link_subset.hpp"
+#include "base/hash.hpp"
 
 namespace spray::suspects {
 namespace {
@@ -131,13 +132,21 @@ bool ModelSearch::replace_component(ComponentId component) {
   Model best;
   double best_gain = remove_component(component, best);
   const std::vector<EventId> events = list_events(best[component]);
+  const bool is_whole = whole_components_.contains(component);
+  std::uint64_t key = hash_values(component, is_whole);
+  for (const EventId id : events) {
+    key += likelihood_.hash_event(id);
+  }
+  if (kept_components_.contains(key)) {
+    add_model(std::move(best));
+    return false;
+  }
   // A refit also joins the hypotheses that were added one by one.
   if (Likelihood::Fit fit = fit_component(component, events); fit.gain > 0) {
     best_gain = fit.gain - compute_component_cost(component);
     best[component] = std::move(fit.hypotheses);
   }
   const auto is_other = [&](ComponentId other) { return other != component; };
-  const bool is_whole = whole_components_.contains(component);
   std::vector<Alternatives> all_alternatives =
       is_whole ? std::vector<Alternatives>(1)
                : explain_at_each_depth(component, events, {is_other});
@@ -156,6 +165,9 @@ bool ModelSearch::replace_component(ComponentId component) {
   Alternatives& alternatives = *std::ranges::max_element(all_alternatives, {}, &Alternatives::gain);
   const bool is_replaced = alternatives.gain > best_gain + kMinImprovement;
   add_model(std::move(is_replaced ? alternatives.model : best));
+  if (!is_replaced) {
+    kept_components_.insert(key);
+  }
   return is_replaced;
 }
 

@@ -116,6 +116,8 @@ class ModelSearch {
   Model model_;
   mutable LogCache logs_;
   std::set<ComponentId> whole_components_;  // They have replaced all their parts, and stay.
+  // Hashes of the components that replace_component has kept, with their events at that time.
+  std::set<std::uint64_t> kept_components_;
   std::multimap<ComponentId, ComponentId> rival_parents_;  // By child.
 };
 

@@ -10,7 +10,7 @@ namespace {
 // Of one signal: all at one switch, and the doubtful ones in one plane.
 constexpr double kMaxEpochEventCount = 32.0;
 // And in the whole run: all on one link, and the doubtful ones in one plane.
-constexpr double kMaxLinkEventCount = 64.0;
+constexpr double kMaxLinkEventCount = 32.0;
 constexpr double kMaxDoubtfulEventCount = 2048.0;
 // The limit for a link weakens it against its switch, so it applies only beyond this.
 constexpr std::size_t kMaxUnlimitedRouteCount = 1 << 15;
