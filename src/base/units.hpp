@@ -27,6 +27,10 @@ inline constexpr std::uint32_t kMaxPlaneCount = 32;
   return Picoseconds{count};
 }
 
+[[gnu::always_inline]] inline Picoseconds select_min_time(Picoseconds first, Picoseconds second) {
+  return Picoseconds{std::min(first.count(), second.count())};
+}
+
 // Calls `visit` with each of `planes`, in ascending order. Unrolled for the usual 8 planes.
 template <typename Visitor>
 [[gnu::always_inline]] inline void visit_planes(PlaneMask planes, Visitor visit) {

@@ -45,12 +45,14 @@ std::uint32_t Endpoint::post_write(const WriteRequest& request, Picoseconds now)
   return incarnation;
 }
 
-SPRAY_FLATTEN void Endpoint::handle_control_packet(const PacketHeader& header, Member member,
+SPRAY_FLATTEN void Endpoint::handle_ack(const PacketHeader& header, Picoseconds now) {
+  sender_.handle_ack(nic_, health_, header, now);
+  update_deadline();
+}
+
+void Endpoint::handle_control_packet(const PacketHeader& header, Member member,
                                                    Picoseconds now) {
   switch (header.kind) {
-    case PacketKind::kAck:
-      sender_.handle_ack(nic_, health_, header, now);
-      break;
     case PacketKind::kQuery:
       receiver_.handle_query(nic_, health_, header, member, now);
       break;

@@ -54,7 +54,6 @@ NicStage::NicStage(fabric::LeafLinks& links, nic::LeafNics& nics,
 }
 
 void NicStage::run_interval(Picoseconds begin, Picoseconds end, Workspace& workspace) {
-  workspace.checked_stripes.invalidate_entries();
   // Every second interval starts with the blocks that ran last, which are still in the cache.
   const bool is_descending = begin / (end - begin) % 2 != 0;
   for (std::size_t position = 0; position < blocks_.size(); ++position) {
@@ -166,66 +165,86 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
   return signal_time < deadline && !nic.is_transport_idle() ? signal_time : deadline;
 }
 
-[[gnu::always_inline]] inline bool NicStage::place_member(nic::SimulatedNic& nic,
-                                                          std::uint32_t index,
-                                                          const CheckedStripeCache::Entry& entry,
-                                                          const Packet& packet, Picoseconds now) {
-  const transport::PacketHeader& header = links_->get_header(packet);
-  const transport::PlainResult result =
-      nic.try_place_member(entry.stripe, header, fabric::get_member(header, packet), now);
-  if (result == transport::PlainResult::kRefused) [[unlikely]] {
-    deliver_packet(nic, index, packet, now);
-  }
-  return result == transport::PlainResult::kPlaced;
-}
-
-[[gnu::noinline]] void NicStage::place_first_member(nic::SimulatedNic& nic, std::uint32_t index,
-                                                    CheckedStripeCache::Entry& entry,
-                                                    std::uint64_t epoch, const Packet& packet,
-                                                    Picoseconds now) {
-  if (nic.open_plain_stripe(links_->stripes.get_stripe(packet.stripe), packet.plane, now,
-                            entry.stripe)) [[likely]] {
-    entry.tag = epoch + packet.stripe;
-    place_member(nic, index, entry, packet, now);
-  } else {
-    deliver_packet(nic, index, packet, now);
-  }
-}
-
-[[gnu::noinline]] void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end,
-                                         LineCursor cursor, Workspace& workspace) {
+void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end, LineCursor cursor,
+                       Workspace& workspace) {
   const std::uint32_t index = task.nic_index;
   nic::SimulatedNic& nic = nics_->get_nic(index);
   const SignalState& signal = signals_[index];
   Picoseconds wake_time = std::max(wake_times_[index], begin);
-  // The flags, with kEcn added, of the packets that need nothing but their placement. There are
-  // none if the interval has a link signal or a host transition.
-  const unsigned plain_flags = signal.next_change_time >= end && nic.is_running_until(end)
-                                   ? PacketFlags::kFullSize | PacketFlags::kEcn
-                                   : 0;
   links_->counts.delivered += task.arrival_count;
   links_->counts.delivered_data += task.arrival_count;
-  CheckedStripeCache& cache = workspace.checked_stripes;
-  const std::uint64_t epoch = cache.get_epoch();
+  std::span<const Packet> arrivals = task.get_arrivals();
+  if (signal.next_change_time >= end && nic.is_running_until(end) && !nic.has_client_endpoint())
+      [[likely]] {
+    arrivals = run_plain_nic(task, wake_time, end, cursor, workspace);
+    if (arrivals.empty()) [[likely]] {
+      wake_times_[index] = get_wake_time(nic, signal);
+      return;
+    }
+  }
+  for (const Packet& packet : arrivals) {
+    const Picoseconds now = fabric::get_key_time(packet.key, end);
+    run_timers<false>(index, wake_time, now, workspace);
+    deliver_packet(nic, index, packet, now);
+    wake_time = std::max(get_wake_time(nic, signal), now);
+  }
+  wake_times_[index] = run_timers<false>(index, wake_time, end, workspace);
+}
+
+[[gnu::noinline]] std::span<const Packet> NicStage::run_plain_nic(const NicTask& task,
+                                                                  Picoseconds& next_wake_time,
+                                                                  Picoseconds end,
+                                                                  LineCursor cursor,
+                                                                  Workspace& workspace) {
+  const std::uint32_t index = task.nic_index;
+  nic::SimulatedNic& nic = nics_->get_nic(index);
+  MemberPlacer& placer = workspace.member_placer;
+  placer.begin_run(nic, links_->stripes);
+  Picoseconds wake_time = next_wake_time;
   for (const Packet& packet : task.get_arrivals()) {
     cursor.load_next_line();
     const Picoseconds now = fabric::get_key_time(packet.key, end);
     if (wake_time < now) {
-      wake_time = run_timers(index, wake_time, now, workspace);
+      wake_time = run_timers<true>(index, wake_time, now, workspace);
     }
-    CheckedStripeCache::Entry& entry = cache.get_entry(packet.stripe);
-    if ((packet.flags | unsigned{PacketFlags::kEcn}) != plain_flags) [[unlikely]] {
-      deliver_packet(nic, index, packet, now);
-    } else if (entry.tag == epoch + packet.stripe) [[likely]] {
-      if (place_member(nic, index, entry, packet, now)) [[likely]] {
-        continue;
-      }
-    } else {
-      place_first_member(nic, index, entry, epoch, packet, now);
+    const transport::PlainResult result =
+        (packet.flags & ~unsigned{PacketFlags::kEcn}) == PacketFlags::kFullSize
+            ? placer.place_member(nic, packet, now)
+            : transport::PlainResult::kRefused;
+    if (result == transport::PlainResult::kPlaced) [[likely]] {
+      continue;
     }
-    wake_time = std::max(get_wake_time(nic, signal), now);
+    if (result == transport::PlainResult::kRefused &&
+        !deliver_plain_packet(nic, index, packet, now, placer)) [[unlikely]] {
+      placer.end_run();
+      next_wake_time = wake_time;
+      return {&packet, task.arrivals + task.arrival_count};
+    }
+    wake_time = select_max_time(nic.get_plain_deadline(), now);
   }
-  wake_times_[index] = run_timers(index, wake_time, end, workspace);
+  run_timers<true>(index, wake_time, end, workspace);
+  placer.end_run();
+  return {};
+}
+
+[[gnu::noinline]] bool NicStage::deliver_plain_packet(nic::SimulatedNic& nic, std::uint32_t index,
+                                                      const Packet& packet, Picoseconds now,
+                                                      MemberPlacer& placer) {
+  const transport::PacketHeader& header = links_->get_header(packet);
+  // A corrupt header can name any source, or a client.
+  if (nic::is_client_packet(header) ||
+      links_->stripes.get_flipped_bit(packet) != fabric::kNoFlippedBit) [[unlikely]] {
+    return false;
+  }
+  if (packet.flags == PacketFlags::kControl && header.kind == transport::PacketKind::kAck)
+      [[likely]] {
+    --links_->counts.delivered_data;
+    nic.handle_ack(header, fabric::get_member(header, packet), now);
+  } else {
+    placer.claim_source(header.source);
+    deliver_packet(nic, index, packet, now);
+  }
+  return true;
 }
 
 [[gnu::noinline]] void NicStage::deliver_packet(nic::SimulatedNic& nic, std::uint32_t index,
@@ -246,13 +265,14 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
   }
 }
 
-Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,
+template <bool kIsPlain>
+[[gnu::noinline]] Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,
                                  Workspace& workspace) {
   nic::SimulatedNic& nic = nics_->get_nic(index);
   const SignalState& signal = signals_[index];
   while (wake_time < end) {
     const Picoseconds now = wake_time;
-    if (signal.next_change_time <= now) [[unlikely]] {
+    if (!kIsPlain && signal.next_change_time <= now) [[unlikely]] {
       update_signals(index, now);
       if (nic.get_next_deadline() > now) {
         wake_time = get_wake_time(nic, signal);
@@ -260,7 +280,7 @@ Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time, Pic
       }
     }
     transport::Stripe stripe;
-    while (nic.poll_stripe(now, stripe)) {
+    while (nic.poll_stripe<kIsPlain>(now, stripe)) {
       ports_.send_stripe({.stripe = &stripe,
                           .member_labels = nic.find_member_labels(stripe),
                           .nic_index = index,
@@ -269,7 +289,7 @@ Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time, Pic
                          nic, *links_, workspace.remote_packets, workspace.local_packets);
       nic.handle_departure(stripe, ports_.get_idle_times(index));
     }
-    wake_time = get_wake_time(nic, signal);
+    wake_time = kIsPlain ? nic.get_plain_deadline() : get_wake_time(nic, signal);
     SPRAY_CHECK(wake_time > now);
   }
   return wake_time;

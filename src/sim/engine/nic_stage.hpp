@@ -72,14 +72,16 @@ class NicStage {
                   fabric::Buffer<NicTask>& tasks) const;
   void run_nic(const NicTask& task, Picoseconds begin, Picoseconds end, LineCursor cursor,
                Workspace& workspace);
-  // These two take a full-size data packet. The first returns true if no deadline has changed.
-  bool place_member(nic::SimulatedNic& nic, std::uint32_t index,
-                    const CheckedStripeCache::Entry& entry, const fabric::Packet& packet,
-                    Picoseconds now);
-  void place_first_member(nic::SimulatedNic& nic, std::uint32_t index,
-                          CheckedStripeCache::Entry& entry, std::uint64_t epoch,
-                          const fabric::Packet& packet, Picoseconds now);
+  // For a plain NIC without a link signal in the interval. Returns the arrivals that are left if
+  // the NIC may cease to be plain, and then updates `next_wake_time`.
+  std::span<const fabric::Packet> run_plain_nic(const NicTask& task, Picoseconds& next_wake_time,
+                                                Picoseconds end, LineCursor cursor,
+                                                Workspace& workspace);
+  // Returns false, with nothing delivered, for a corrupt packet or a client's.
+  bool deliver_plain_packet(nic::SimulatedNic& nic, std::uint32_t index,
+                            const fabric::Packet& packet, Picoseconds now, MemberPlacer& placer);
   // Returns the next wake time.
+  template <bool kIsPlain>
   Picoseconds run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,
                          Workspace& workspace);
   void deliver_packet(nic::SimulatedNic& nic, std::uint32_t index, const fabric::Packet& packet,

@@ -45,7 +45,7 @@ class NicPortGroup {
   // Sends each member to `uplinks` or, inside the leaf, to `downlinks`. `nic` provides
   // read_payload, handle_port_backlog and get_endpoint.
   template <typename Nic>
-  void send_stripe(const SendRequest& request, Nic& nic, LeafLinks& links, PlaneBuffers& uplinks,
+  [[gnu::always_inline]] void send_stripe(const SendRequest& request, Nic& nic, LeafLinks& links, PlaneBuffers& uplinks,
                    PlaneBuffers& downlinks) {
     const transport::PacketHeader& header = request.stripe->header;
     const OutgoingStripe stripe = add_stripe(request, links);
