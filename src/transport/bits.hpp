@@ -43,21 +43,6 @@ constexpr PlaneMask get_member_planes(PlaneMask stripe_planes, std::uint32_t mem
   return planes;
 }
 
-// The inverse: the members on `planes`, which are among `stripe_planes`.
-constexpr MemberMask get_plane_members(PlaneMask stripe_planes, PlaneMask planes) {
-  if ((stripe_planes & (stripe_planes + 1)) == 0) {
-    return static_cast<MemberMask>(planes);
-  }
-  if (planes == stripe_planes) {
-    return make_member_mask(count_bits(planes));
-  }
-  std::uint32_t members = 0;
-  for (; planes != 0; planes &= planes - 1) {
-    members |= 1U << count_bits(stripe_planes & ((planes & -planes) - 1));
-  }
-  return static_cast<MemberMask>(members);
-}
-
 // Calls `visit(member_index, plane)` for each of `members`.
 template <typename Visitor>
 void visit_members(PlaneMask stripe_planes, MemberMask members, Visitor visit) {

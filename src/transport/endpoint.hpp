@@ -65,26 +65,6 @@ class Endpoint {
   [[nodiscard]] PlainResult try_place_member(std::uint32_t ack_number, Member member,
                                              Picoseconds now);
 
-  // A further shortcut. While the stripe's ACK is pending, find_batch_planes returns the planes of
-  // some awaited members, or 0. The driver may then place each of them that is_plain_arrival, and report
-  // them later in one place_batch, whose `now` is the arrival of the last one. That is due when
-  // all have arrived, before any other packet from the stripe's source but an ACK, and when the
-  // endpoint calls `owner`. It returns the members, and can change the deadline.
-  void set_batch_owner(BatchOwner* owner) { receiver_.set_batch_owner(owner); }
-  [[nodiscard]] PlaneMask find_batch_planes(std::uint32_t ack_number) {
-    return receiver_.find_batch_planes(ack_number);
-  }
-  [[nodiscard, gnu::always_inline]] bool is_plain_arrival(std::uint32_t plane,
-                                                          Picoseconds now) const {
-    return !health_.has_due_timer(now) && !health_.is_port_retired(plane);
-  }
-  [[gnu::always_inline]] MemberMask place_batch(std::uint32_t ack_number, const MemberBatch& batch,
-                                                Picoseconds now) {
-    const MemberMask members = receiver_.place_batch(nic_, health_, ack_number, batch, now);
-    update_receiver_deadline();
-    return members;
-  }
-
   // handle_packet for an ACK.
   [[gnu::noinline]] void handle_ack(const PacketHeader& header, Picoseconds now);
 
@@ -266,11 +246,11 @@ class Endpoint {
 [[gnu::always_inline]] inline PlainResult Endpoint::try_place_member(std::uint32_t ack_number,
                                                                      Member member,
                                                                      Picoseconds now) {
-  if (!is_plain_arrival(member.plane, now)) [[unlikely]] {
+  if (health_.has_due_timer(now) || health_.is_port_retired(member.plane)) [[unlikely]] {
     return PlainResult::kRefused;
   }
   const PlainResult result = receiver_.try_place_member(nic_, health_, ack_number, member, now);
-  if (result == PlainResult::kHasNewDeadline) {
+  if (result == PlainResult::kCompleted) {
     update_receiver_deadline();
   }
   return result;

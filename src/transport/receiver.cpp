@@ -253,7 +253,6 @@ void Receiver::repeat_acknowledgement(NicContext& nic, const PathHealth& health,
 }
 
 void Receiver::send_expired_acks(NicContext& nic, const PathHealth& health, Picoseconds now) {
-  end_batches();
   while (get_next_deadline(*nic.profile) <= now) {
     close_ack(nic, health, acks_.get_oldest(), now);
   }
@@ -350,8 +349,7 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
   if (connection == nullptr) {
     return nullptr;
   }
-  if (acks_.is_full()) [[unlikely]] {
-    end_batches();
+  if (acks_.is_full()) {
     close_ack(nic, health, acks_.get_oldest(), now);
   }
   const std::uint32_t member_count = count_bits(header.plane_mask);
@@ -552,7 +550,6 @@ void Receiver::reserve_retransmission_slot(const NicContext& nic, const PendingA
 void Receiver::report_finish_time(const NicContext& nic, AckFields& fields, Picoseconds now) {
   const Profile& profile = *nic.profile;
   const auto measure_backlog = [&] {
-    end_batches();
     float packet_count = 0;
     connections_.visit_values([&](const Connection& connection) {
       if (connection.sender.share.is_active) {
@@ -602,7 +599,6 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
 }
 
 void Receiver::queue_grant(NicContext& nic, const PathHealth& health, Picoseconds now) {
-  end_batches();
   while (!reduced_senders_.is_empty() && nic.control_packets.is_empty()) {
     const NicId source = reduced_senders_[0];
     reduced_senders_.pop_front();
@@ -616,7 +612,6 @@ void Receiver::queue_grant(NicContext& nic, const PathHealth& health, Picosecond
 
 void Receiver::send_announcement(NicContext& nic, const PathHealth& health, NicId source,
                                  ReturnRoute route, Picoseconds now) {
-  end_batches();
   const Connection& connection = *connections_.find(source);
   PendingAck ack{};
   ack.source = source;

@@ -7,7 +7,6 @@
 #include "transport/congestion/finish_estimator.hpp"
 #include "transport/congestion/rate_granter.hpp"
 #include "transport/congestion/retransmission_slots.hpp"
-#include "transport/member_batch.hpp"
 #include "transport/parity/parity_decoder.hpp"
 #include "transport/path/path_health.hpp"
 #include "transport/path/port_weights.hpp"
@@ -23,7 +22,7 @@ namespace spray::transport {
 enum class PlainResult : std::uint8_t {
   kRefused,    // Nothing has changed.
   kPlaced,     // No deadline has changed.
-  kHasNewDeadline,  // Placed, and a deadline may have changed.
+  kCompleted,  // Placed, as the last member of its stripe.
 };
 
 // A data stripe whose connection, region and bounds the receiver has checked.
@@ -57,17 +56,13 @@ class Receiver {
   [[nodiscard]] bool handle_data(NicContext& nic, const PathHealth& health,
                                  const PacketHeader& header, Member member, Picoseconds now,
                                  Placement& placement);
-  // See Endpoint for these five.
+  // See Endpoint for these two.
   [[nodiscard]] bool open_plain_stripe(NicContext& nic, const PathHealth& health,
                                        const PacketHeader& header, std::uint32_t plane,
                                        Picoseconds now, PlainStripe& stripe);
   [[nodiscard]] PlainResult try_place_member(NicContext& nic, const PathHealth& health,
                                              std::uint32_t ack_number, Member member,
                                              Picoseconds now);
-  void set_batch_owner(BatchOwner* owner) { batch_owner_ = owner; }
-  [[nodiscard]] PlaneMask find_batch_planes(std::uint32_t ack_number);
-  MemberMask place_batch(NicContext& nic, const PathHealth& health, std::uint32_t ack_number,
-                         const MemberBatch& batch, Picoseconds now);
   void decode_parity(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                      Member member, BlockPayload payload, Picoseconds now,
                      const RepairHandler& handle_repair);
@@ -178,11 +173,6 @@ class Receiver {
     HeapLinks links;
   };
 
-  void end_batches() const {
-    if (batch_owner_ != nullptr) {
-      batch_owner_->end_batches();
-    }
-  }
   // Returns null for a packet of an earlier incarnation or beyond the sequence range.
   Connection* open_connection(NicContext& nic, const PacketHeader& header,
                               std::uint32_t unacknowledged_count, const Backlog& backlog,
@@ -232,7 +222,6 @@ class Receiver {
   void close_ack(NicContext& nic, const PathHealth& health, PendingAck& ack, Picoseconds now);
 
   FlatMap<Connection> connections_;
-  BatchOwner* batch_owner_ = nullptr;
   std::optional<Region> recent_region_;  // A copy of the region of `recent_key_`.
   MemoryKey recent_key_ = 0;
   bool has_rejections_ = false;  // False only if `rejections_` is empty; saves a cache line.
@@ -315,46 +304,12 @@ class Receiver {
   ack->marked |= static_cast<MemberMask>((member.marks & PacketMarks::kEcn) << member.index);
   ack->arrived |= member_bit;
   ack->awaited ^= member_bit;
-  ack->plain_members ^= member_bit;
   if (ack->awaited != 0) [[likely]] {
     return PlainResult::kPlaced;
   }
   ack->last_member = member.index & 0xfU;
   close_ack(nic, health, *ack, now);
-  return PlainResult::kHasNewDeadline;
-}
-
-[[gnu::always_inline]] inline PlaneMask Receiver::find_batch_planes(std::uint32_t ack_number) {
-  const PendingAck& ack = *acks_.find(ack_number);
-  const Connection& connection = connections_.get_value(ack.connection_slot);
-  return !ack.has_member_offsets &&
-                 connection.deliveries.is_empty() &&
-                 SequenceTracker::can_insert_members(connection.placed, ack.sequence, ack.plain_members)
-             ? get_member_planes(ack.stripe_planes, ack.plain_members)
-             : 0;
-}
-
-[[gnu::always_inline]] inline MemberMask Receiver::place_batch(NicContext& nic,
-                                                               const PathHealth& health,
-                                                               std::uint32_t ack_number,
-                                                               const MemberBatch& batch,
-                                                               Picoseconds now) {
-  PendingAck& ack = *acks_.find(ack_number);
-  const MemberMask members = get_plane_members(ack.stripe_planes, batch.planes);
-  SequenceTracker::insert_members(connections_.get_value(ack.connection_slot).placed, ack.sequence,
-                                  members);
-  ack.arrival_offsets += ((now - ack.open_time) * count_bits(members) - batch.age_sum).count();
-  ack.return_planes |= batch.planes;
-  ack.flags |= HeaderFlags::kHasNewBytes;
-  ack.marked |= get_plane_members(ack.stripe_planes, batch.marked_planes);
-  ack.arrived |= members;
-  ack.awaited ^= members;
-  ack.plain_members &= ack.awaited;
-  if (ack.awaited == 0) {
-    ack.last_member = count_bits(ack.stripe_planes & ((1U << batch.last_plane) - 1)) & 0xfU;
-    close_ack(nic, health, ack, now);
-  }
-  return members;
+  return PlainResult::kCompleted;
 }
 
 [[gnu::always_inline]] inline bool Receiver::handle_data(NicContext& nic, const PathHealth& health,

@@ -64,21 +64,11 @@ class SequenceTracker {
         (set.bits >> distance & 1) != 0) {
       return false;
     }
-    insert_bits(set, std::uint64_t{1} << distance);
+    const std::uint64_t bits = set.bits | std::uint64_t{1} << distance;
+    const int advance = __builtin_ctzll(~bits);  // The top bit is clear.
+    set.bits = bits >> advance;
+    set.cumulative += advance;
     return true;
-  }
-
-  // Whether try_insert would take each of `members` of the stripe at `first_sequence`.
-  [[nodiscard]] static bool can_insert_members(const SequenceSet& set, std::uint32_t first_sequence,
-                                               MemberMask members) {
-    const std::uint32_t shift = first_sequence + kMaxStripeSize - set.cumulative;
-    return set.bitmap_index == kNoIndex && shift < kWordBits - kMaxStripeSize &&
-           (~(~set.bits << kMaxStripeSize) >> shift & members) == 0;
-  }
-  // Requires can_insert_members.
-  static void insert_members(SequenceSet& set, std::uint32_t first_sequence, MemberMask members) {
-    const std::uint32_t shift = first_sequence + kMaxStripeSize - set.cumulative;
-    insert_bits(set, std::uint64_t{members} << shift >> kMaxStripeSize);
   }
 
   // Inserts every sequence before `end_sequence`, which may be beyond the sequence range.
@@ -99,14 +89,6 @@ class SequenceTracker {
 
  private:
   static constexpr int kWordBits = 64;
-
-  // Requires no borrowed bitmap, and that the top bit of `bits` is clear.
-  static void insert_bits(SequenceSet& set, std::uint64_t bits) {
-    bits |= set.bits;
-    const int advance = __builtin_ctzll(~bits);
-    set.bits = bits >> advance;
-    set.cumulative += advance;
-  }
 
   [[nodiscard]] std::uint32_t get_word_index(const SequenceSet& set, std::uint32_t sequence) const {
     return set.bitmap_index / 2 + (sequence & (get_range(set) - 1)) / kWordBits;

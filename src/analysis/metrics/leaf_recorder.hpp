@@ -69,20 +69,6 @@ class LeafRecorder {
     progress.placed_size += size;
     progress.last_placement_time = time;
   }
-  // The same for most placements, without their header. Returns false, with nothing changed, for
-  // the others.
-  [[nodiscard, gnu::always_inline]] bool try_record_placement(std::uint32_t nic_index,
-                                                              std::uint32_t size,
-                                                              Picoseconds time) {
-    NicProgress& progress = progress_[nic_index];
-    if (time >= progress.next_boundary || progress.missing_count != 0 ||
-        progress.is_incast_receiver != 0 || progress.is_recorded_by_write != 0) [[unlikely]] {
-      return false;
-    }
-    progress.placed_size += size;
-    progress.last_placement_time = time;
-    return true;
-  }
   // Takes, at the destination, a data packet that a fault destroyed at `loss_time` and whose bytes
   // are not placed yet. Its later placement gives a loss repair time.
   void record_missing_packet(std::uint32_t nic_index, const transport::PacketHeader& header,

@@ -54,6 +54,7 @@ NicStage::NicStage(fabric::LeafLinks& links, nic::LeafNics& nics,
 }
 
 void NicStage::run_interval(Picoseconds begin, Picoseconds end, Workspace& workspace) {
+  workspace.checked_stripes.invalidate_entries();
   // Every second interval starts with the blocks that ran last, which are still in the cache.
   const bool is_descending = begin / (end - begin) % 2 != 0;
   for (std::size_t position = 0; position < blocks_.size(); ++position) {
@@ -165,6 +166,32 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
   return signal_time < deadline && !nic.is_transport_idle() ? signal_time : deadline;
 }
 
+[[gnu::always_inline]] inline bool NicStage::place_member(nic::SimulatedNic& nic,
+                                                          std::uint32_t index,
+                                                          const CheckedStripeCache::Entry& entry,
+                                                          const Packet& packet, Picoseconds now) {
+  const transport::PacketHeader& header = links_->get_header(packet);
+  const transport::PlainResult result =
+      nic.try_place_member(entry.stripe, header, fabric::get_member(header, packet), now);
+  if (result == transport::PlainResult::kRefused) [[unlikely]] {
+    deliver_packet(nic, index, packet, now);
+  }
+  return result == transport::PlainResult::kPlaced;
+}
+
+[[gnu::noinline]] void NicStage::place_first_member(nic::SimulatedNic& nic, std::uint32_t index,
+                                                    CheckedStripeCache::Entry& entry,
+                                                    std::uint64_t epoch, const Packet& packet,
+                                                    Picoseconds now) {
+  if (nic.open_plain_stripe(links_->stripes.get_stripe(packet.stripe), packet.plane, now,
+                            entry.stripe)) [[likely]] {
+    entry.tag = epoch + packet.stripe;
+    place_member(nic, index, entry, packet, now);
+  } else {
+    deliver_packet(nic, index, packet, now);
+  }
+}
+
 void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end, LineCursor cursor,
                        Workspace& workspace) {
   const std::uint32_t index = task.nic_index;
@@ -198,8 +225,8 @@ void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end, 
                                                                   Workspace& workspace) {
   const std::uint32_t index = task.nic_index;
   nic::SimulatedNic& nic = nics_->get_nic(index);
-  MemberPlacer& placer = workspace.member_placer;
-  placer.begin_run(nic, links_->stripes);
+  CheckedStripeCache& cache = workspace.checked_stripes;
+  const std::uint64_t epoch = cache.get_epoch();
   Picoseconds wake_time = next_wake_time;
   for (const Packet& packet : task.get_arrivals()) {
     cursor.load_next_line();
@@ -207,31 +234,32 @@ void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end, 
     if (wake_time < now) {
       wake_time = run_timers<true>(index, wake_time, now, workspace);
     }
-    const transport::PlainResult result =
-        (packet.flags & ~unsigned{PacketFlags::kEcn}) == PacketFlags::kFullSize
-            ? placer.place_member(nic, packet, now)
-            : transport::PlainResult::kRefused;
-    if (result == transport::PlainResult::kPlaced) [[likely]] {
-      continue;
-    }
-    if (result == transport::PlainResult::kRefused &&
-        !deliver_plain_packet(nic, index, packet, now, placer)) [[unlikely]] {
-      placer.end_run();
+    CheckedStripeCache::Entry& entry = cache.get_entry(packet.stripe);
+    if ((packet.flags & ~unsigned{PacketFlags::kEcn}) != PacketFlags::kFullSize) {
+      if (!deliver_plain_packet(nic, index, packet, now)) [[unlikely]] {
+        next_wake_time = wake_time;
+        return {&packet, task.arrivals + task.arrival_count};
+      }
+    } else if (entry.tag == epoch + packet.stripe) [[likely]] {
+      if (place_member(nic, index, entry, packet, now)) [[likely]] {
+        continue;
+      }
+    } else if (!nic::is_client_packet(links_->get_header(packet))) [[likely]] {
+      place_first_member(nic, index, entry, epoch, packet, now);
+    } else {
       next_wake_time = wake_time;
       return {&packet, task.arrivals + task.arrival_count};
     }
     wake_time = select_max_time(nic.get_plain_deadline(), now);
   }
   run_timers<true>(index, wake_time, end, workspace);
-  placer.end_run();
   return {};
 }
 
 [[gnu::noinline]] bool NicStage::deliver_plain_packet(nic::SimulatedNic& nic, std::uint32_t index,
-                                                      const Packet& packet, Picoseconds now,
-                                                      MemberPlacer& placer) {
+                                                      const Packet& packet, Picoseconds now) {
   const transport::PacketHeader& header = links_->get_header(packet);
-  // A corrupt header can name any source, or a client.
+  // A corrupt header can name a client.
   if (nic::is_client_packet(header) ||
       links_->stripes.get_flipped_bit(packet) != fabric::kNoFlippedBit) [[unlikely]] {
     return false;
@@ -241,7 +269,6 @@ void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end, 
     --links_->counts.delivered_data;
     nic.handle_ack(header, fabric::get_member(header, packet), now);
   } else {
-    placer.claim_source(header.source);
     deliver_packet(nic, index, packet, now);
   }
   return true;

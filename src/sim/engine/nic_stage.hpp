@@ -79,7 +79,14 @@ class NicStage {
                                                 Workspace& workspace);
   // Returns false, with nothing delivered, for a corrupt packet or a client's.
   bool deliver_plain_packet(nic::SimulatedNic& nic, std::uint32_t index,
-                            const fabric::Packet& packet, Picoseconds now, MemberPlacer& placer);
+                            const fabric::Packet& packet, Picoseconds now);
+  // These two take a full-size data packet. The first returns true if no deadline has changed.
+  bool place_member(nic::SimulatedNic& nic, std::uint32_t index,
+                    const CheckedStripeCache::Entry& entry, const fabric::Packet& packet,
+                    Picoseconds now);
+  void place_first_member(nic::SimulatedNic& nic, std::uint32_t index,
+                          CheckedStripeCache::Entry& entry, std::uint64_t epoch,
+                          const fabric::Packet& packet, Picoseconds now);
   // Returns the next wake time.
   template <bool kIsPlain>
   Picoseconds run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,

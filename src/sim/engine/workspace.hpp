@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "sim/engine/member_placer.hpp"
+#include "sim/engine/checked_stripe_cache.hpp"
 #include "sim/engine/nic_prefetcher.hpp"
 #include "sim/engine/outbox.hpp"
 #include "sim/fabric/nic_ports.hpp"
@@ -29,7 +29,7 @@ struct Workspace {
   fabric::Buffer<std::uint32_t> stripe_indices;
   fabric::Buffer<NicTask> nic_tasks;
   NicPrefetcher nic_prefetcher;
-  MemberPlacer member_placer;
+  CheckedStripeCache checked_stripes;
   fabric::PortWorkspace ports;
   fabric::FaultList active_faults;
   fabric::FaultList measured_faults;

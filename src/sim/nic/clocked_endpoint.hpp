@@ -27,7 +27,6 @@ class ClockedEndpoint : private Endpoint {
         drain_notices_(&environment.drain_notices) {}
 
   // These neither take nor return a time.
-  using Endpoint::find_batch_planes;
   using Endpoint::get_counters;
   using Endpoint::get_member_labels;
   using Endpoint::get_memory_size;
@@ -45,7 +44,6 @@ class ClockedEndpoint : private Endpoint {
   using Endpoint::reserve_connections;
   using Endpoint::reset;
   using Endpoint::revoke_region;
-  using Endpoint::set_batch_owner;
   using Endpoint::set_boot_count;
 
   std::uint32_t post_write(const transport::WriteRequest& request, Picoseconds now) {
@@ -66,17 +64,6 @@ class ClockedEndpoint : private Endpoint {
   [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
       std::uint32_t ack_number, transport::Member member, Picoseconds now) {
     return Endpoint::try_place_member(ack_number, member, now + clock_offset_);
-  }
-
-  [[nodiscard, gnu::always_inline]] bool is_plain_arrival(std::uint32_t plane,
-                                                          Picoseconds now) const {
-    return Endpoint::is_plain_arrival(plane, now + clock_offset_);
-  }
-
-  [[gnu::always_inline]] transport::MemberMask place_batch(std::uint32_t ack_number,
-                                                           const transport::MemberBatch& batch,
-                                                           Picoseconds now) {
-    return Endpoint::place_batch(ack_number, batch, now + clock_offset_);
   }
 
   void handle_ack(const transport::PacketHeader& header, Picoseconds now) {

@@ -7,7 +7,6 @@
 #include <memory>
 #include <optional>
 #include <span>
-#include <utility>
 
 #include "analysis/metrics/link_id.hpp"
 #include "base/error.hpp"
@@ -37,14 +36,6 @@ struct CheckedStripe {
   std::uint32_t incoming_index;
   std::uint32_t ack_number;
   std::uint32_t recorded_marks;  // See EvidenceCollector::get_recorded_marks.
-
-  // Its batch is open while it has `awaited_planes`.
-  PlaneMask batch_planes;  // Those that it awaited at first.
-  PlaneMask awaited_planes;
-  PlaneMask marked_planes;
-  std::uint64_t time_sum;  // Of the arrivals, modulo 2^64.
-  Picoseconds last_time;   // Of the write's latest placement.
-  Picoseconds max_gap;
 };
 
 // One NIC and its share of a host: a transport endpoint, the application that posts the planned
@@ -94,20 +85,20 @@ class BasicSimulatedNic {
   }
 
   // These two are a shortcut of handle_packet on a running host, for intact synthetic payloads of
-  // one MTU. See Endpoint::open_plain_stripe.
+  // one MTU that are not a client's. See Endpoint::open_plain_stripe.
   [[nodiscard, gnu::always_inline]] bool open_plain_stripe(const transport::Stripe& stripe,
                                                            std::uint32_t plane, Picoseconds now,
                                                            CheckedStripe& checked) {
     transport::PlainStripe plain{};
-    if (is_client_packet(stripe.header) ||
-        !endpoint_.open_plain_stripe(stripe.header, plane, now, plain) ||
+    if (!endpoint_.open_plain_stripe(stripe.header, plane, now, plain) ||
         !memory_.is_expected_payload(plain.address, stripe.source_address)) [[unlikely]] {
       return false;
     }
-    checked.offset = plain.address & workload::kOffsetMask;
-    checked.incoming_index = static_cast<std::uint32_t>(plain.address >> workload::kOffsetBits);
-    checked.ack_number = plain.ack_number;
-    checked.recorded_marks = recorder_->get_evidence_collector().get_recorded_marks(stripe.header);
+    checked = {
+        .offset = plain.address & workload::kOffsetMask,
+        .incoming_index = static_cast<std::uint32_t>(plain.address >> workload::kOffsetBits),
+        .ack_number = plain.ack_number,
+        .recorded_marks = recorder_->get_evidence_collector().get_recorded_marks(stripe.header)};
     return true;
   }
   [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
@@ -118,63 +109,14 @@ class BasicSimulatedNic {
     if (result == transport::PlainResult::kRefused) [[unlikely]] {
       return result;
     }
+    if ((checked.recorded_marks >> member.marks & 1) != 0) [[unlikely]] {
+      recorder_->get_evidence_collector().record_arrival(header, member, /*is_data=*/true, now);
+    }
     memory_.record_placement(checked.incoming_index,
                              checked.offset + std::uint64_t{member.index} * get_mtu(), get_mtu(),
                              now);
-    record_member(checked, header, member, now);
+    recorder_->record_placement(index_, header, member.index, get_mtu(), now);
     return result;
-  }
-
-  // These four replace try_place_member for a batch. See Endpoint::find_batch_planes.
-  void set_batch_owner(transport::BatchOwner* owner) { endpoint_.set_batch_owner(owner); }
-  [[nodiscard, gnu::always_inline]] bool open_batch(CheckedStripe& checked) {
-    const PlaneMask planes = endpoint_.find_batch_planes(checked.ack_number);
-    const workload::ReceiverHalf& half = memory_.get_halves()[checked.incoming_index];
-    if (planes == 0 || !half.is_inner_placement(transport::count_bits(planes) * get_mtu())) {
-      return false;
-    }
-    checked.batch_planes = checked.awaited_planes = planes;
-    checked.marked_planes = 0;
-    checked.time_sum = 0;
-    checked.last_time = half.get_last_placement_time();
-    checked.max_gap = Picoseconds{0};
-    return true;
-  }
-  // `marks` is 0 or PacketMarks::kEcn. `get_member` returns the header's address and the Member.
-  // Returns false, with nothing changed, if the member needs try_place_member.
-  template <typename Function>
-  [[nodiscard, gnu::always_inline]] bool try_add_member(CheckedStripe& checked, std::uint32_t plane,
-                                                        std::uint32_t marks, Picoseconds now,
-                                                        Function get_member) {
-    const PlaneMask plane_bit = PlaneMask{1} << plane;
-    if ((checked.awaited_planes & plane_bit) == 0 || !endpoint_.is_plain_arrival(plane, now))
-        [[unlikely]] {
-      return false;
-    }
-    checked.awaited_planes ^= plane_bit;
-    checked.marked_planes |= plane_bit & -marks;
-    checked.time_sum += now.count();
-    checked.max_gap = select_max_time(checked.max_gap, now - checked.last_time);
-    checked.last_time = now;
-    if ((checked.recorded_marks & (marks + 1)) != 0 ||
-        !recorder_->try_record_placement(index_, get_mtu(), now)) [[unlikely]] {
-      const auto [header, member] = get_member();
-      record_batch_member(checked, *header, member, now);
-    }
-    return true;
-  }
-  [[gnu::always_inline]] void end_batch(CheckedStripe& checked, std::uint32_t last_plane) {
-    const PlaneMask planes = checked.batch_planes ^ std::exchange(checked.awaited_planes, 0);
-    if (planes == 0) [[unlikely]] {
-      return;
-    }
-    const std::uint64_t age_sum =
-        std::uint64_t{transport::count_bits(planes)} * checked.last_time.count() - checked.time_sum;
-    const transport::MemberMask members = endpoint_.place_batch(
-        checked.ack_number, {planes, checked.marked_planes, last_plane, Picoseconds(age_sum)},
-        checked.last_time);
-    memory_.record_inner_placements(checked.incoming_index, checked.offset, get_mtu(), members,
-                                    checked.max_gap, checked.last_time);
   }
 
   // handle_packet on a running host, for an intact ACK that is not a client's.
@@ -390,20 +332,6 @@ class BasicSimulatedNic {
   [[nodiscard]] std::uint64_t get_member_address(const transport::Stripe& stripe,
                                                  std::uint32_t member_index) const {
     return stripe.source_address + std::uint64_t{member_index} * get_mtu();
-  }
-
-  [[gnu::always_inline]] void record_member(const CheckedStripe& checked,
-                                            const transport::PacketHeader& header,
-                                            transport::Member member, Picoseconds now) {
-    if ((checked.recorded_marks >> member.marks & 1) != 0) [[unlikely]] {
-      recorder_->get_evidence_collector().record_arrival(header, member, /*is_data=*/true, now);
-    }
-    recorder_->record_placement(index_, header, member.index, get_mtu(), now);
-  }
-  [[gnu::noinline]] void record_batch_member(const CheckedStripe& checked,
-                                             const transport::PacketHeader& header,
-                                             transport::Member member, Picoseconds now) {
-    record_member(checked, header, member, now);
   }
 
   [[gnu::noinline]] bool poll_shared_ports(Picoseconds now, transport::Stripe& stripe) {

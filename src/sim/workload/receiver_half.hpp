@@ -51,17 +51,10 @@ class alignas(32) ReceiverHalf {
   // Requires `size` <= get_missing_size().
   [[gnu::always_inline]] void add_placement(std::uint64_t offset, std::uint32_t size,
                                             Picoseconds now) {
-    add_range(offset, size);
-    add_times(now - last_placement_time_, now);
-  }
-  [[gnu::always_inline]] void add_range(std::uint64_t offset, std::uint32_t size) {
     state_ -= std::uint64_t{size} << kFlagBitCount;
     hash_or_time_ -= hash_range(offset, size);
-  }
-  // Takes the times of inner placements whose ranges are passed to add_range.
-  void add_times(Picoseconds max_gap, Picoseconds last_time) {
-    max_gap_ = select_max_time(max_gap_, max_gap);
-    last_placement_time_ = last_time;
+    max_gap_ = select_max_time(max_gap_, now - last_placement_time_);
+    last_placement_time_ = now;
   }
   // Requires that no byte is missing. Returns whether the placements have tiled the buffer.
   [[nodiscard]] bool end_placement() {

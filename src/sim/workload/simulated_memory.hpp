@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -69,22 +68,6 @@ class SimulatedMemory {
       return;
     }
     half.add_placement(offset, size, now);
-  }
-
-  // Takes expected payloads of `size` bytes, which together are an inner placement of write
-  // `index`: one for each set bit of `packets`, in a sequence that starts at `offset`.
-  [[gnu::always_inline]] void record_inner_placements(std::uint32_t index, std::uint64_t offset,
-                                                      std::uint32_t size, std::uint32_t packets,
-                                                      Picoseconds max_gap, Picoseconds last_time) {
-    ReceiverHalf& half = halves_[index];
-    half.add_times(max_gap, last_time);
-    do {
-      const int first = std::countr_zero(packets);
-      const std::uint32_t carried = packets + (1U << first);  // Clears the lowest run of bits.
-      half.add_range(offset + std::uint64_t{size} * first,
-                     size * (std::countr_zero(carried) - first));
-      packets &= carried;
-    } while (packets != 0);
   }
 
   // Takes the receive completion whose immediate is `index`. Returns false if it belongs to a write
