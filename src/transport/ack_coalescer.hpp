@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "base/flat_array.hpp"
 #include "transport/bits.hpp"
@@ -34,10 +35,11 @@ struct alignas(64) PendingAck {
   std::uint8_t last_member : 4;  // Set once none is awaited.
   // The mean wire size of the packets, if trimmed ones may get a RetransmissionSlots slot; or 0.
   std::uint16_t slot_packet_size;
-  std::uint8_t first_plane;  // Of the first member to arrive.
-  bool is_deferred;          // The stripe has HeaderFlags::kDefersAck.
-  bool has_member_offsets;   // Profile::reports_arrival_offsets.
-  bool is_open;              // Until the ACK is sent.
+  std::uint8_t first_plane;      // Of the first member to arrive.
+  bool is_deferred;              // The stripe has HeaderFlags::kDefersAck.
+  bool has_member_offsets;       // Profile::reports_arrival_offsets.
+  bool is_open;                  // Until the ACK is sent.
+  std::uint8_t previous_number;  // AckCoalescer's: of the preceding ACK with its hash, modulo 256.
 
   // At most one call for each `member_index`.
   void add_arrival_offset(const Profile& profile, std::uint32_t member_index, Picoseconds now) {
@@ -92,10 +94,10 @@ class AckCoalescer {
   // Returns null if the stripe has no pending ACK. Sets `number` to that of the result, or to the
   // next.
   [[nodiscard]] PendingAck* find(const PacketHeader& header, std::uint32_t& number) {
-    // The hint names the latest ACK with its hash, so no match is behind it.
-    const std::uint32_t hinted_position = get_hinted_position(header);
-    for (std::uint32_t position = hinted_position < pending_.get_size() ? hinted_position + 1 : 0;
-         position-- != 0;) {
+    // An outdated number names a later position, or an ACK that does not match.
+    std::uint32_t end = pending_.get_size();
+    for (std::uint32_t position = get_position(get_latest_number(header)); position < end;
+         end = position, position = get_position(pending_[position].previous_number)) {
       if (is_match(pending_[position], header)) {
         number = closed_count_ + position;
         return &pending_[position];
@@ -105,11 +107,14 @@ class AckCoalescer {
     return nullptr;
   }
 
-  // The caller must assign the whole result, for the stripe of `header`.
-  PendingAck& open(const PacketHeader& header) {
-    hints_[get_hint_index(header.source, header.data.stripe_id)] =
-        static_cast<std::uint8_t>(closed_count_ + pending_.get_size());
-    return pending_.append();
+  // Calls `initialize`, which must assign the whole result, for the stripe of `header`.
+  template <typename Function>
+  PendingAck& open(const PacketHeader& header, Function initialize) {
+    const auto number = static_cast<std::uint8_t>(closed_count_ + pending_.get_size());
+    PendingAck& ack = pending_.append();
+    initialize(ack);
+    ack.previous_number = std::exchange(get_latest_number(header), number);
+    return ack;
   }
 
   void close(PendingAck& ack) {
@@ -138,17 +143,15 @@ class AckCoalescer {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(pending_, closed_count_, hints_);
+    archive(pending_, closed_count_, latest_numbers_);
   }
 
  private:
-  static std::uint32_t get_hint_index(NicId source, std::uint32_t stripe_id) {
-    return (source * 0x9e3779b1 + stripe_id * 0x85ebca6b) >> 26;
+  [[nodiscard]] std::uint8_t& get_latest_number(const PacketHeader& header) {
+    return latest_numbers_[(header.source * 0x9e3779b1 + header.data.stripe_id * 0x85ebca6b) >> 26];
   }
-
-  [[nodiscard]] std::uint32_t get_hinted_position(const PacketHeader& header) const {
-    return static_cast<std::uint8_t>(hints_[get_hint_index(header.source, header.data.stripe_id)] -
-                                     closed_count_);
+  [[nodiscard]] std::uint32_t get_position(std::uint8_t number) const {
+    return static_cast<std::uint8_t>(number - closed_count_);
   }
 
   static bool is_match(const PendingAck& ack, const PacketHeader& header) {
@@ -158,8 +161,8 @@ class AckCoalescer {
   }
 
   RingQueue<PendingAck> pending_;
-  std::uint32_t closed_count_ = 0;        // The ACKs that have left the queue.
-  std::array<std::uint8_t, 64> hints_{};  // The number of a recent ACK, modulo 256.
+  std::uint32_t closed_count_ = 0;                 // The ACKs that have left the queue.
+  std::array<std::uint8_t, 64> latest_numbers_{};  // By the hash of a stripe; modulo 256.
 };
 
 }  // namespace spray::transport

@@ -50,8 +50,7 @@ SPRAY_FLATTEN void Endpoint::handle_ack(const PacketHeader& header, Picoseconds 
   update_deadline();
 }
 
-void Endpoint::handle_control_packet(const PacketHeader& header, Member member,
-                                                   Picoseconds now) {
+void Endpoint::handle_control_packet(const PacketHeader& header, Member member, Picoseconds now) {
   switch (header.kind) {
     case PacketKind::kQuery:
       receiver_.handle_query(nic_, health_, header, member, now);

@@ -16,12 +16,12 @@ void Endpoint::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) con
     health_.prefetch_routes();
   }
   receiver_.prefetch_state(level, turn_count);
-  sender_.prefetch_state(level, turn_count);
+  sender_.prefetch_state(level, health_.get_directory(), turn_count);
 }
 
 void Endpoint::prefetch_packet_state(PrefetchLevel level, const PacketHeader& header) const {
   if (header.kind == PacketKind::kAck) {
-    sender_.prefetch_ack_state(level, header.ack.stripe_id);
+    sender_.prefetch_ack_state(level, header.ack);
   } else {
     receiver_.prefetch_connection(level, header.source);
   }
@@ -48,7 +48,8 @@ void Sender::prefetch_policies(std::uint32_t connection_index) const {
   paths_.visit([&](const auto& policy) { return policy.prefetch_connection(connection_index); });
 }
 
-void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
+void Sender::prefetch_state(PrefetchLevel level, const LinkDirectory& directory,
+                            std::uint32_t turn_count) const {
   recovery_.get_stripes().prefetch_state(level, turn_count);
   if (level == PrefetchLevel::kQueues) {
     scheduler_.prefetch_queues(turn_count);
@@ -60,18 +61,24 @@ void Sender::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const
       prefetch_object(connection);
       scheduler_.prefetch_connection(index);
       prefetch_policies(index);
-    } else {
-      if (connection.writes.has_unsent_packets()) {
-        prefetch_object(writes_[connection.writes.get_current_index()]);
-      }
+    } else if (connection.writes.has_unsent_packets()) {
+      prefetch_object(writes_[connection.writes.get_current_index()]);
     }
   };
   if (level != PrefetchLevel::kWindows) {
     scheduler_.visit_next_connections(turn_count, prefetch_turn);
   }
+  if (level != PrefetchLevel::kRecords && directory.has_remote_lists()) {
+    scheduler_.visit_next_connections(turn_count, [&](std::uint32_t index) {
+      const PeerLinks links = connections_[index].paths.links;
+      level == PrefetchLevel::kDependents ? directory.prefetch_leaf(links)
+                                          : directory.prefetch_list(links);
+    });
+  }
 }
 
-void Sender::prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) const {
+void Sender::prefetch_ack_state(PrefetchLevel level, const AckFields& ack) const {
+  const std::uint32_t stripe_id = ack.stripe_id;
   if (stripe_id >= recovery_.get_stripes().get_id_bound()) {
     return;
   }
@@ -83,6 +90,7 @@ void Sender::prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) co
     prefetch_object(connections_[stripe.connection_index]);
     scheduler_.prefetch_connection(stripe.connection_index);
     prefetch_policies(stripe.connection_index);
+    paths_.visit([&](const auto& policy) { return policy.prefetch_report(stripe, ack); });
   } else if (level == PrefetchLevel::kWindows) {
     const SendConnection& connection = connections_[stripe.connection_index];
     if (stripe.write_index != connection.writes.get_current_index()) {

@@ -353,8 +353,8 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
     close_ack(nic, health, acks_.get_oldest(), now);
   }
   const std::uint32_t member_count = count_bits(header.plane_mask);
-  PendingAck& ack = acks_.open(header);
-  initialize_ack(ack, header, data.stripe_id, now);
+  PendingAck& ack = acks_.open(
+      header, [&](PendingAck& opened) { initialize_ack(opened, header, data.stripe_id, now); });
   ack.connection_slot = slot_hint;
   ack.first_plane = static_cast<std::uint8_t>(plane);
   ack.is_deferred = is_ack_deferred(*nic.profile, header);

@@ -83,8 +83,9 @@ class Sender {
     return uplink_pacer_.take_demand(profile);
   }
 
-  void prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const;
-  void prefetch_ack_state(PrefetchLevel level, std::uint32_t stripe_id) const;
+  void prefetch_state(PrefetchLevel level, const LinkDirectory& directory,
+                      std::uint32_t turn_count) const;
+  void prefetch_ack_state(PrefetchLevel level, const AckFields& ack) const;
   [[nodiscard]] std::uint32_t get_unused_incarnation() const { return unused_incarnation_; }
   [[nodiscard]] double get_window(const Profile& profile, NicId peer) const;
   [[nodiscard]] std::uint32_t get_unacknowledged_count() const {

@@ -293,8 +293,8 @@ void NicStage::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end, 
 }
 
 template <bool kIsPlain>
-[[gnu::noinline]] Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,
-                                 Workspace& workspace) {
+[[gnu::noinline]] Picoseconds NicStage::run_timers(std::uint32_t index, Picoseconds wake_time,
+                                                   Picoseconds end, Workspace& workspace) {
   nic::SimulatedNic& nic = nics_->get_nic(index);
   const SignalState& signal = signals_[index];
   while (wake_time < end) {

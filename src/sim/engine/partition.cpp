@@ -17,7 +17,7 @@ namespace spray::engine {
 namespace {
 
 constexpr std::uint32_t kNotOwned = std::numeric_limits<std::uint32_t>::max();
-constexpr std::uint32_t kLeafStateVersion = 7;
+constexpr std::uint32_t kLeafStateVersion = 8;
 
 // A round that is expected to take less than this is not worth waking other threads for.
 constexpr std::chrono::microseconds kMinParallelDuration{20};

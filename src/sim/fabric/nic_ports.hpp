@@ -45,8 +45,8 @@ class NicPortGroup {
   // Sends each member to `uplinks` or, inside the leaf, to `downlinks`. `nic` provides
   // read_payload, handle_port_backlog and get_endpoint.
   template <typename Nic>
-  [[gnu::always_inline]] void send_stripe(const SendRequest& request, Nic& nic, LeafLinks& links, PlaneBuffers& uplinks,
-                   PlaneBuffers& downlinks) {
+  [[gnu::always_inline]] void send_stripe(const SendRequest& request, Nic& nic, LeafLinks& links,
+                                          PlaneBuffers& uplinks, PlaneBuffers& downlinks) {
     const transport::PacketHeader& header = request.stripe->header;
     const OutgoingStripe stripe = add_stripe(request, links);
     PlaneBuffers& outputs = stripe.is_local ? downlinks : uplinks;

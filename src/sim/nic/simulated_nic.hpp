@@ -120,8 +120,8 @@ class BasicSimulatedNic {
   }
 
   // handle_packet on a running host, for an intact ACK that is not a client's.
-  [[gnu::always_inline]] void handle_ack(const transport::PacketHeader& header, transport::Member member,
-                                         Picoseconds now) {
+  [[gnu::always_inline]] void handle_ack(const transport::PacketHeader& header,
+                                         transport::Member member, Picoseconds now) {
     recorder_->get_evidence_collector().record_arrival(header, member, /*is_data=*/false, now);
     endpoint_.handle_ack(header, now);
     drain_observations(now);
@@ -206,8 +206,8 @@ class BasicSimulatedNic {
       if (!is_running) [[unlikely]] {
         return false;
       }
-      const bool has_stripe =
-          kIsPlain || client_ == nullptr ? endpoint_.poll_stripe(now, stripe) : poll_shared_ports(now, stripe);
+      const bool has_stripe = kIsPlain || client_ == nullptr ? endpoint_.poll_stripe(now, stripe)
+                                                             : poll_shared_ports(now, stripe);
       drain_completions(now);
       drain_observations(now);
       if (has_stripe) {
@@ -318,8 +318,7 @@ class BasicSimulatedNic {
   template <typename Archive>
   void visit_state(Archive& archive) {
     bool has_client = has_client_endpoint();
-    archive(transition_count_, host_state_, down_planes_, memory_, ledger_, endpoint_,
-            has_client);
+    archive(transition_count_, host_state_, down_planes_, memory_, ledger_, endpoint_, has_client);
     if (has_client) {
       archive(ensure_client_endpoint());
     }

@@ -37,6 +37,16 @@ class DetourLimiter {
     }
   }
 
+  // Starts loading what record_marks will touch.
+  void prefetch_marks(std::uint32_t spine, PlaneMask stripe_planes, MemberMask members) const {
+    if (!shares_.empty() && members != 0) [[unlikely]] {
+      prefetch_line(shares_.data());
+      visit_planes(get_member_planes(stripe_planes, members), [&](std::uint32_t plane) {
+        prefetch_line(credits_.data() + get_index(plane, spine));
+      });
+    }
+  }
+
   // Returns the spine with the most credit in `plane` for which `is_usable` holds, or kNoIndex.
   template <typename Predicate>
   [[nodiscard]] std::uint32_t find_spine(NicContext& nic, std::uint32_t plane,

@@ -29,8 +29,16 @@ PlaneMask find_spine_planes(const Profile& profile, std::span<const LinkCode> li
                             std::uint32_t spine) {
   const std::uint32_t first = spine * profile.plane_count;
   PlaneMask planes = 0;
-  for (auto link = std::ranges::lower_bound(links, first, std::less<std::uint32_t>{});
-       link != links.end() && *link < first + profile.plane_count; ++link) {
+  if (links.empty()) {
+    return 0;
+  }
+  // As std::lower_bound, whose branches are unpredictable.
+  const LinkCode* link = links.data();
+  for (std::size_t count = links.size(); count > 1; count -= count / 2) {
+    link += count / 2 * std::size_t{link[count / 2 - 1] < first};
+  }
+  for (link += *link < first ? 1 : 0;
+       link != std::to_address(links.end()) && *link < first + profile.plane_count; ++link) {
     planes |= PlaneMask{1} << (*link - first);
   }
   return planes;
@@ -96,7 +104,7 @@ bool LinkDirectory::record_advertisement(const Profile& profile, std::uint32_t l
     peer_links.spine_filter = compute_filter(profile, links, PeerLinks::kFilterSize) & kFullFilter;
   };
   const PeerLinks earlier = peer_links;
-  const bool has_leaf = earlier.spine_filter != 0 && !earlier.is_single;
+  const bool has_leaf = has_list(earlier);
   if (digest == 0 || digest == hash_link(latest_link)) {
     const std::span links(&latest_link, digest == 0 ? 0 : 1);
     if (has_leaf) {
@@ -126,8 +134,8 @@ bool LinkDirectory::record_advertisement(const Profile& profile, std::uint32_t l
   }
   // The NICs of a leaf can disagree, so a connection waits for only one list.
   const auto waiting_digest = static_cast<std::uint16_t>(~digest);
-  const bool has_list = has_leaf && earlier.digest == waiting_digest && !leaf.is_requested;
-  if (leaf.digest == digest || has_list || remote_links_.size() >= kMaxRemoteLinkCount) {
+  const bool has_new_list = has_leaf && earlier.digest == waiting_digest && !leaf.is_requested;
+  if (leaf.digest == digest || has_new_list || remote_links_.size() >= kMaxRemoteLinkCount) {
     peer_links.digest = digest;
     set_filter(get_links(leaf));
     return false;

@@ -46,6 +46,22 @@ class LinkDirectory {
   // Takes one packet of that list.
   void record_list(std::uint32_t leaf, const LinkListFields& list);
 
+  // Whether some peer's leaf has several retired links.
+  [[nodiscard]] bool has_remote_lists() const { return !leaves_.empty(); }
+  // These two start loading what find_planes reads. The second reads what the first has loaded.
+  void prefetch_leaf(PeerLinks peer_links) const {
+    if (has_list(peer_links)) {
+      prefetch_line(&leaves_[peer_links.handle]);
+    }
+  }
+  void prefetch_list(PeerLinks peer_links) const {
+    if (has_list(peer_links)) {
+      const Leaf& leaf = leaves_[peer_links.handle];
+      prefetch_line(remote_links_.data() + leaf.begin);
+      prefetch_line(remote_links_.data() + leaf.end);
+    }
+  }
+
   [[nodiscard]] std::size_t get_memory_size() const {
     return local_links_.get_memory_size() + leaves_.get_memory_size() +
            remote_links_.get_memory_size();
@@ -71,6 +87,9 @@ class LinkDirectory {
     bool is_requested;           // Until the list arrives.
   };
 
+  [[nodiscard]] static bool has_list(PeerLinks peer_links) {
+    return peer_links.spine_filter != 0 && !peer_links.is_single;
+  }
   [[nodiscard]] std::span<const LinkCode> get_links(const Leaf& leaf) const {
     return std::span(remote_links_).subspan(leaf.begin, leaf.end - leaf.begin);
   }

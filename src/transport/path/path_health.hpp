@@ -201,7 +201,11 @@ class PathHealth {
   [[nodiscard]] Picoseconds get_wake_time() const { return wake_time_; }
   [[gnu::noinline]] void run_deadlines(NicContext& nic, Picoseconds now);
 
-  void prefetch_routes() const { table_.prefetch_entries(); }
+  void prefetch_routes() const {
+    table_.prefetch_entries();
+    prefetch_line(directory_.get_local_links().data());
+  }
+  [[nodiscard]] const LinkDirectory& get_directory() const { return directory_; }
   [[nodiscard]] std::size_t get_memory_size() const {
     return table_.get_memory_size() + arbiter_.get_memory_size() + tester_.get_memory_size() +
            directory_.get_memory_size() + drains_.get_memory_size();

@@ -105,6 +105,7 @@ class PathPolicyBase {
 
   static void prefetch_connection(std::uint32_t /*connection_index*/) {}
   static void prefetch_stripe(std::uint32_t /*stripe_id*/) {}
+  static void prefetch_report(const SentStripe& /*stripe*/, const AckFields& /*ack*/) {}
   [[nodiscard]] static std::size_t get_memory_size() { return 0; }
 
   template <typename Archive>

@@ -28,6 +28,9 @@ class SourceRoutePolicy : public PathPolicyBase {
                                    report.header.ack.marked | report.outcomes.trimmed);
     }
   }
+  void prefetch_report(const SentStripe& stripe, const AckFields& ack) const {
+    detour_limiter_.prefetch_marks(stripe.label, stripe.planes, ack.marked | ack.trimmed);
+  }
   // Without trimming, a slow link's full queue shows only in losses.
   void record_loss(NicContext& nic, const StripeLoss& loss) {
     if (nic.profile->weighs_spines && !nic.profile->has_trimming) {
