@@ -1,5 +1,5 @@
-# Installs the program, its manual and the samples, and describes the Debian package. src/host/api and
-# src/host/provider install their own files.
+# Installs the program, its manual and the samples, and describes the Debian package. The libraries in
+# src/host install their own files.
 include(GNUInstallDirs)
 
 set(manual_page ${PROJECT_BINARY_DIR}/spray.1)
@@ -7,7 +7,7 @@ add_custom_command(OUTPUT ${manual_page} COMMAND spray --man-page > ${manual_pag
 
 # Everything that is installed.
 add_custom_target(products ALL DEPENDS ${manual_page})
-add_dependencies(products libspray)
+add_dependencies(products libspray nccl-net-spray)
 if(TARGET spray-fi)
   add_dependencies(products spray-fi)
 endif()
@@ -24,7 +24,7 @@ set(CPACK_PACKAGE_CONTACT "The spray maintainers <maintainers@spray.invalid>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "packet-spraying reliable transport and fabric simulator")
 set(CPACK_PACKAGE_DESCRIPTION
     "The packet-level simulator of a multi-plane Clos fabric, the transport as a
-library with a C API, and a libfabric provider.")
+library with a C API, a libfabric provider and a network plug-in for NCCL.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)

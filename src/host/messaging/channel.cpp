@@ -241,10 +241,14 @@ void Channel::flush_writes() {
   }
 }
 
+void Channel::report_failure() {
+  run_or_fail([this] { writes_.report_failure(); });
+}
+
 bool Channel::check_liveness() {
   if (has_failed()) {
     if (peer_use_ == PeerUse::kNamed) {
-      run_or_fail([this] { writes_.report_failure(); });
+      report_failure();
     }
     return false;
   }

@@ -65,6 +65,9 @@ class Channel {
     writes_.fail_queue(status);
   }
 
+  // After a failure: WriteQueue::report_failure.
+  void report_failure();
+
   // Makes the peer's further records, payloads and replies fail. For a failure or a close.
   void revoke_regions();
 

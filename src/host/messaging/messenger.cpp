@@ -110,9 +110,31 @@ void Messenger::linger_before_close(const std::function<void()>& poll_other_endp
     if (!is_lingering) {
       return;
     }
-    poll_endpoint(kWaitPeriod);
+    make_progress(kWaitPeriod);
     poll_time = std::min<Clock::duration>(Clock::now() - start_time, kMaxCountedPollTime);
   }
+}
+
+void Messenger::abort_channels(std::chrono::nanoseconds timeout) noexcept try {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  std::vector<Channel*> uninformed_channels;
+  for (auto& [peer, channel] : channels_) {
+    if (channel.get_failure() == SPRAY_WRITE_OK && channel.get_contact_key() != 0) {
+      uninformed_channels.push_back(&channel);
+    }
+    channel.fail_channel(SPRAY_WRITE_TIMEOUT);
+    schedule_channel(channel);
+  }
+  flush_channels();
+  while (!uninformed_channels.empty() && std::chrono::steady_clock::now() < deadline) {
+    for (Channel* channel : uninformed_channels) {
+      channel->report_failure();
+    }
+    make_progress(kWaitPeriod);
+    std::erase_if(uninformed_channels, std::not_fn(&Channel::needs_progress));
+  }
+} catch (const std::exception& error) {
+  context_.settings.log_error(error);
 }
 
 Name Messenger::get_name() const {
@@ -138,7 +160,7 @@ void Messenger::finish_reads(const std::shared_ptr<ReadableRegion>& region,
                              const std::function<void()>& poll_other_endpoints) {
   try {
     while (region.use_count() > 1) {
-      poll_endpoint(kWaitPeriod);
+      make_progress(kWaitPeriod);
       poll_other_endpoints();
     }
   } catch (const std::exception& error) {
@@ -436,7 +458,7 @@ void Messenger::extend_buffers_if_stalled(std::chrono::steady_clock::time_point 
   }
 }
 
-bool Messenger::poll_endpoint(std::chrono::nanoseconds timeout) {
+bool Messenger::make_progress(std::chrono::nanoseconds timeout) {
   flush_channels();
   const bool has_completion = handle_completions(timeout) != 0;
   flush_channels();

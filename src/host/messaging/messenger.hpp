@@ -39,6 +39,9 @@ class Messenger {
   [[nodiscard]] spray_write_status finish_operations(
       const std::function<void()>& poll_other_endpoints);
 
+  // Fails every channel, and waits at most `timeout` until the peers that had not failed know it.
+  void abort_channels(std::chrono::nanoseconds timeout) noexcept;
+
   // The last call before the destructor. libspray may wait for a peer, so `lock` is released
   // meanwhile. Its other holders must no longer refer to this messenger.
   void close_endpoint(std::unique_lock<std::mutex>& lock);
@@ -74,7 +77,7 @@ class Messenger {
   bool cancel_receive(void* context);
 
   // Returns whether there was a completion. Throws Error if libspray's endpoint has failed.
-  bool make_progress() { return poll_endpoint({}); }
+  bool make_progress(std::chrono::nanoseconds timeout = {});
 
   // Whether an operation, or an answer that a peer waits for, may depend on make_progress. For a
   // posted receive, that is the ring, the credit or the grant that its sender needs.
@@ -108,7 +111,6 @@ class Messenger {
   std::size_t handle_completions(std::chrono::nanoseconds timeout);
   // Handles every completion that libspray has queued before the call, and flushes no channel.
   void drain_completions();
-  bool poll_endpoint(std::chrono::nanoseconds timeout);
   void extend_buffers_if_stalled(std::chrono::steady_clock::time_point now);
   void linger_before_close(const std::function<void()>& poll_other_endpoints);
   void revoke_all_regions();

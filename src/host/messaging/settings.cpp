@@ -1,7 +1,6 @@
 #include "host/messaging/settings.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "host/backend/options.hpp"
 
@@ -19,7 +18,8 @@ EndpointSettings EndpointSettings::read_environment(const char* addresses,
                                                     std::uint32_t default_timeout_ms) {
   EndpointSettings settings;
   // The variable can name an address for each plane, which `addresses` cannot.
-  settings.options.addresses = std::getenv("SPRAY_ADDRESSES") == nullptr ? addresses : nullptr;
+  settings.options.addresses =
+      backend::resolve_text(nullptr, "SPRAY_ADDRESSES").empty() ? addresses : nullptr;
   settings.linger_timeout =
       std::max(backend::resolve_options(settings.options).timeout, kMinLingerTimeout);
   if (backend::resolve_text(nullptr, "SPRAY_TIMEOUT_MS").empty()) {

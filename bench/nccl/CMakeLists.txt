@@ -1,0 +1,1 @@
+add_library(packet_loss MODULE packet_loss.cpp)

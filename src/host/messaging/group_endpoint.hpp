@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "host/messaging/messenger.hpp"
+
+namespace spray::messaging {
+
+// A send or a receive. It and its buffer must stay valid until `is_done` or the group's failure.
+struct Request {
+  std::atomic<bool> is_done = false;  // Only a success sets it.
+  std::uint64_t size = 0;             // Of the message.
+  std::uint32_t remote_data = 0;      // Of the message that a receive has taken.
+  int peer_rank = -1;                 // For an error message, unless it is negative.
+};
+
+// One member of a group that fails as a whole, such as a communicator of NCCL. It is thread-safe,
+// and a posted request needs no later call.
+//
+// The first failed request fails the group: the endpoint tells its peers, whose requests then fail
+// in turn, and closes. Every later post and poll throws GroupError, and no buffer is used any more.
+class GroupEndpoint {
+ public:
+  explicit GroupEndpoint(EndpointSettings settings);
+  GroupEndpoint(const GroupEndpoint&) = delete;
+  GroupEndpoint& operator=(const GroupEndpoint&) = delete;
+  ~GroupEndpoint();
+
+  // It has kShortNameSize bytes.
+  [[nodiscard]] const Name& get_name() const { return name_; }
+
+  // The writes of these two leave with the next make_progress, or else within about 20 ms.
+  // post_send returns false if too many sends are outstanding, and then until make_progress, so
+  // that no send overtakes a refused one. A null `source` is any peer.
+  [[nodiscard]] bool post_send(const Name& destination, std::uint64_t tag,
+                               std::span<const std::byte> buffer, Request& request,
+                               std::uint32_t remote_data = 0);
+  void post_receive(const Name* source, std::uint64_t tag, std::span<std::byte> buffer,
+                    Request& request);
+
+  // Returns false if `request` has matched a message, and is therefore still in use.
+  [[nodiscard]] bool cancel_receive(Request& request);
+
+  // Other threads' calls wait meanwhile, so `timeout` should be short.
+  void make_progress(std::chrono::nanoseconds timeout = {});
+
+  // Has no effect after a failure.
+  void fail_group(const std::string& cause);
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+
+ private:
+  // Calls `function` with the lock, and ends the completed requests. An exception fails the group.
+  template <typename Function>
+  void use_messenger(Function function);
+  void finish_requests();
+  void close_after_failure(const std::string& cause);
+  bool make_background_progress();
+
+  std::mutex mutex_;  // Guards the members up to `failure_cause_`.
+  CompletionList completions_;
+  std::optional<Messenger> messenger_;  // Absent after a failure.
+  std::size_t request_count_ = 0;
+  bool has_refused_send_ = false;
+  std::string failure_cause_;
+  std::atomic<bool> has_failed_ = false;
+  Name name_;
+  ProgressThread progress_thread_{[this] { return make_background_progress(); }, false};
+};
+
+class GroupError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+}  // namespace spray::messaging

@@ -1,0 +1,195 @@
+// The tables that NCCL loads, and the translation of their calls.
+
+#include <cstring>
+
+#include "base/error.hpp"
+#include "host/backend/options.hpp"
+#include "host/nccl/context.hpp"
+#include "host/nccl/log.hpp"
+
+namespace spray::nccl {
+namespace {
+
+constexpr const char* kNetworkName = "spray";
+
+// Lets no exception reach NCCL.
+template <typename Function>
+Result run_call(Function function) noexcept {
+  const auto report_error = [](const std::exception& error, Result result) {
+    log_error(error);
+    return result;
+  };
+  try {
+    function();
+    return Result::kSuccess;
+  } catch (const messaging::GroupError& error) {
+    return report_error(error, Result::kRemoteError);
+  } catch (const InputError& error) {
+    return report_error(error, Result::kInvalidArgument);
+  } catch (const std::exception& error) {
+    return report_error(error, Result::kSystemError);
+  }
+}
+
+// Only a failure of `initialize` would make NCCL fall back to TCP, so the endpoint opens later.
+Result create_context(void** context, std::uint64_t /*communicator_id*/, void* /*configuration*/,
+                      Logger logger, void* /*profiler*/) {
+  nccl_logger = logger;
+  return run_call([&] { *context = new Context; });
+}
+
+template <typename Object>
+Result delete_object(void* object) {
+  delete static_cast<Object*>(object);
+  return Result::kSuccess;
+}
+
+Result count_devices(int* count) {
+  *count = 1;
+  return Result::kSuccess;
+}
+
+Result get_properties(int /*device*/, PropertiesV10* properties) {
+  // The processor limits the rate, not the link. NCCL's sockets assume the same for an unknown one.
+  constexpr int kMegabitsPerSecond = 10'000;
+  *properties = {.name = kNetworkName,
+                 .memory_types = kHostMemory,
+                 .megabits_per_second = kMegabitsPerSecond,
+                 .max_connection_count = 1 << 20,
+                 .max_receive_buffer_count = 1,
+                 .physical_device_count = 1,
+                 // `test_request` returns a size as an int.
+                 .max_point_to_point_size = 1 << 30,
+                 .max_collective_size = 1 << 30};
+  return Result::kSuccess;
+}
+
+Result open_listener(void* context, int /*device*/, void* handle, void** listener) {
+  return run_call([&] {
+    std::unique_ptr<ConnectionSetup> setup = static_cast<Context*>(context)->open_listener();
+    std::memcpy(handle, &setup->get_handle(), sizeof(Handle));
+    *listener = setup.release();
+  });
+}
+
+Result connect_sender(void* context, int /*device*/, void* handle_bytes, void** connection,
+                      void** /*offload*/) {
+  Handle handle;
+  std::memcpy(static_cast<void*>(&handle), handle_bytes, sizeof(handle));
+  return run_call(
+      [&] { *connection = static_cast<Context*>(context)->connect_sender(handle).release(); });
+}
+
+Result accept_sender(void* listener, void** connection, void** /*offload*/) {
+  return run_call(
+      [&] { *connection = static_cast<ConnectionSetup*>(listener)->poll_connection().release(); });
+}
+
+// Each receive registers its own range, so a registration only names the transfers that use it.
+Result register_memory(void* /*connection*/, void* base, std::size_t /*size*/, int type,
+                       void** registration) {
+  return run_call([&] {
+    if (type != kHostMemory) {
+      throw InputError("the plug-in supports only host memory");
+    }
+    *registration = base;
+  });
+}
+
+Result deregister_memory(void* connection, void* registration) {
+  return run_call([&] { static_cast<Connection*>(connection)->abort_transfers(registration); });
+}
+
+Result post_send(void* connection, void* buffer, std::size_t size, int /*tag*/, void* registration,
+                 void* /*profiler*/, void** request) {
+  return run_call([&] {
+    *request = static_cast<Connection*>(connection)
+                   ->post_send({static_cast<const std::byte*>(buffer), size}, registration);
+  });
+}
+
+// This variable, unless it is 1, may keep NCCL from marking the receives whose payload it polls.
+bool marks_polled_receives() {
+  return backend::resolve_text(nullptr, "NCCL_NET_OPTIONAL_RECV_COMPLETION", "1") == "1";
+}
+
+// NCCL's tag is the sender's rank.
+// NOLINTNEXTLINE(readability-non-const-parameter): the table prescribes the types.
+Result post_receive(void* connection, int buffer_count, void** buffers, std::size_t* sizes,
+                    int* tags, void** registrations, void** /*profilers*/, void** request) {
+  return run_call([&] {
+    SPRAY_CHECK(buffer_count == 1);
+    const bool is_polled =
+        reinterpret_cast<std::uintptr_t>(*request) == kPolledPayload || !marks_polled_receives();
+    *request = static_cast<Connection*>(connection)
+                   ->post_receive({static_cast<std::byte*>(*buffers), *sizes}, *registrations,
+                                  *tags, is_polled);
+  });
+}
+
+Result test_request(void* request, int* is_done, int* size) {
+  *is_done = 0;
+  return run_call([&] {
+    const auto message_size = static_cast<Connection::Transfer*>(request)->test_completion();
+    *is_done = message_size ? 1 : 0;
+    if (message_size && size != nullptr) {
+      *size = static_cast<int>(*message_size);
+    }
+  });
+}
+
+constexpr ConnectionFunctions kConnectionFunctions = {
+    .accept = accept_sender,
+    .register_memory = register_memory,
+    .deregister_memory = deregister_memory,
+    .post_send = post_send,
+    .post_receive = post_receive,
+    .test_request = test_request,
+    .close_sender = delete_object<Connection>,
+    .close_receiver = delete_object<Connection>,
+    .close_listener = delete_object<ConnectionSetup>};
+
+// Version 10 names no communicator, so all share this context. NCCL's threads may outlive `main`.
+Context* get_shared_context() {
+  static auto* context = new Context;
+  return context;
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-identifier-naming): NCCL looks these names up.
+extern "C" SPRAY_EXPORT constinit const PluginV11 ncclNetPlugin_v11 = {
+    .name = kNetworkName,
+    .initialize = create_context,
+    .count_devices = count_devices,
+    .get_properties =
+        [](int device, PropertiesV11* properties) {
+          properties->max_multi_request_size = 1;
+          return get_properties(device, &properties->common);
+        },
+    .listen = open_listener,
+    .connect = connect_sender,
+    .functions = kConnectionFunctions,
+    .finalize = delete_object<Context>};
+
+extern "C" SPRAY_EXPORT constinit const PluginV10 ncclNetPlugin_v10 = {
+    .name = kNetworkName,
+    .initialize =
+        [](Logger logger, void* /*profiler*/) {
+          nccl_logger = logger;
+          return run_call(get_shared_context);
+        },
+    .count_devices = count_devices,
+    .get_properties = get_properties,
+    .listen =
+        [](int device, void* handle, void** listener) {
+          return open_listener(get_shared_context(), device, handle, listener);
+        },
+    .connect =
+        [](int device, void* /*configuration*/, void* handle, void** connection, void** offload) {
+          return connect_sender(get_shared_context(), device, handle, connection, offload);
+        },
+    .functions = kConnectionFunctions};
+// NOLINTEND(readability-identifier-naming)
+
+}  // namespace spray::nccl
