@@ -1,11 +1,13 @@
 # The common tasks. CMakePresets.json holds the build configurations.
 PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
+PYTHON ?= python3
 
 CONFIGURE := cmake --preset release --log-level=WARNING >/dev/null
 BUILD := cmake --build --preset release --parallel $(JOBS)
 
-.PHONY: build pgo demo test lint bench compare install package clean configure
+.PHONY: build pgo demo test lint bench compare install package torch test-torch clean configure \
+	configure-torch
 .NOTPARALLEL:
 
 build: configure
@@ -47,9 +49,21 @@ package:
 	$(BUILD) --target products
 	cpack --config build/CPackConfig.cmake -B build
 
+torch: configure-torch
+	cmake --build build-torch --parallel $(JOBS) --target spray_torch
+	cmake --install build-torch --component torch
+
+test-torch: configure-torch
+	cmake --build build-torch --parallel $(JOBS) --target spray_torch spray
+	ctest --test-dir build-torch/tests/torch --output-on-failure --parallel $(JOBS)
+
 clean:
-	rm -rf build build-asan build-tsan build-lint build-pgo build-baseline
+	rm -rf build build-asan build-tsan build-lint build-pgo build-baseline build-torch
 
 configure:
 	@scripts/install-dependencies build
 	$(CONFIGURE)
+
+configure-torch:
+	@scripts/install-dependencies build test
+	$(CONFIGURE) -B build-torch -DSPRAY_TORCH_PYTHON="$$(command -v '$(PYTHON)')"

@@ -20,7 +20,7 @@ target_link_libraries(pmi_rendezvous PRIVATE spray_socket)
 
 # Open MPI cannot load a provider that was built with a sanitizer; "Slow" excludes it.
 foreach(name IN ITEMS SlowCollectiveTest SlowFailedPeerTest SlowOutageTest SlowFinalizeTest
-                      SlowLostSendTest SlowPyTorchTest)
+                      SlowLostSendTest)
   add_test(NAME mpi.${name}
            COMMAND Python3::Interpreter -B -m unittest --verbose mpi_test.${name}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

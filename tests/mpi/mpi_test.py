@@ -12,12 +12,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from host_pair import can_create_namespaces
-from mpi_job import TCP_PROVIDER, create_hosts, start_job
+from mpi_job import create_hosts, start_job
 
 BUILD_DIRECTORY = Path(os.environ["SPRAY_BUILD_DIRECTORY"])
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 PROGRAM = str(BUILD_DIRECTORY / "bin" / "spray")
-TORCH_PYTHON = os.environ.get("SPRAY_TORCH_PYTHON", "")
 TIMEOUT = 300
 STOP_TIMEOUT = 20
 FAILED_PEER_TIMEOUT = 30  # Six times the SPRAY_TIMEOUT_MS of SlowFailedPeerTest.
@@ -264,28 +263,3 @@ class SlowFinalizeTest(MpiTestCase):
 
     def test_outage_after_the_last_message(self) -> None:
         self.assertEqual(self.status, 0, self.output)
-
-
-@unittest.skipUnless(TORCH_PYTHON, "needs SPRAY_TORCH_PYTHON, an interpreter with torch and mpi4py")
-class SlowPyTorchTest(MpiTestCase):
-    def train_model(self, provider: str, inject_fault: Callable[[], None] = lambda: None) -> str:
-        """Returns the digest of the weights."""
-        script = str(SOURCE_DIRECTORY / "examples/pytorch_ddp.py")
-        job = self.start_ranks(provider, TORCH_PYTHON, script, "--steps=200")
-        job.wait_for_line("step 10:")
-        inject_fault()
-        self.assertIsNone(job.process.poll())
-        digest = job.wait_for_line("weights: ")
-        self.wait_for_success(job)
-        return digest
-
-    def test_udp_gives_the_weights_of_tcp(self) -> None:
-        self.add_udp_loss()
-        digest = self.train_model("spray", self.fail_udp_plane)
-        self.check_every_rule_has_dropped()
-        self.assertEqual(digest, self.train_model(TCP_PROVIDER))
-
-    def test_simulated_cluster_gives_the_weights_of_tcp(self) -> None:
-        self.start_cluster()
-        digest = self.train_model("spray", self.fail_simulated_plane)
-        self.assertEqual(digest, self.train_model(TCP_PROVIDER))

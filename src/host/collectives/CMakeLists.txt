@@ -1,0 +1,1 @@
+spray_add_library(collectives spray_messaging)

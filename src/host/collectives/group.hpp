@@ -1,0 +1,93 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <thread>
+
+#include "host/collectives/algorithms.hpp"
+#include "host/collectives/schedule_runner.hpp"
+
+namespace spray::collectives {
+
+// An operation of the application. Its functions run on the group's thread, and must not block.
+struct Job {
+  std::string name;  // For error messages. The ranks of a collective must agree on it.
+  // Each is called when the schedule of the previous one has run. An exception fails the group.
+  std::vector<std::function<Schedule()>> phases;
+  // Called once, with null for a success. No buffer is in use any more.
+  std::function<void(std::exception_ptr error)> finish;
+  // From the job's start. Its expiry fails the group.
+  std::optional<std::chrono::milliseconds> timeout = std::nullopt;
+  // Makes the job a send or a receive, which starts at once. Collectives run one after another.
+  std::optional<std::uint32_t> tag = std::nullopt;
+};
+
+// One rank of a group, with a thread that runs its jobs. Thread-safe. After the first failure on
+// any rank, every job ends with GroupError.
+class Group {
+ public:
+  // Takes this rank's name, and returns all names by rank.
+  using NameExchange = std::function<std::vector<messaging::Name>(const messaging::Name&)>;
+
+  Group(int rank, const messaging::EndpointSettings& settings, const NameExchange& exchange_names);
+  Group(const Group&) = delete;
+  Group& operator=(const Group&) = delete;
+  // Aborts the jobs that have not finished.
+  ~Group();
+
+  [[nodiscard]] Membership get_membership() const {
+    return {peers_.local_rank, static_cast<int>(peers_.names.size())};
+  }
+
+  void submit_job(Job job);
+
+  // Waits until no collective is left.
+  void wait_for_collectives();
+
+  // Returns when every job has finished and the endpoint is closed.
+  void abort_group(const std::string& cause);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct RunningJob {
+    explicit RunningJob(const Peers& peers) : runner(peers) {}
+
+    std::optional<Job> job;
+    std::size_t phase_index = 0;
+    Clock::time_point start_time;
+    ScheduleRunner runner;
+  };
+
+  void run_thread();
+  // Returns the cause of the abort.
+  std::string run_jobs();
+  // These return whether a step has ended.
+  bool advance_jobs();
+  bool advance_job(RunningJob& running);
+  void finish_job(Job& job, const std::exception_ptr& error);
+  void fail_jobs(const std::string& cause);
+  [[nodiscard]] bool has_job() const {
+    return collective_.job || !waiting_collectives_.empty() || !transfers_.empty();
+  }
+
+  messaging::GroupEndpoint endpoint_;
+  Peers peers_;
+
+  std::mutex mutex_;  // Guards the members up to `is_closed_`.
+  std::condition_variable state_change_;
+  std::vector<Job> submitted_jobs_;
+  std::size_t collective_count_ = 0;  // Those that have not finished.
+  std::optional<std::string> abort_cause_;
+  bool is_closed_ = false;
+
+  // These belong to the thread.
+  std::deque<Job> waiting_collectives_;
+  RunningJob collective_{peers_};
+  std::list<RunningJob> transfers_;
+  std::uint64_t phase_count_ = 0;  // Of all collectives so far.
+
+  std::thread thread_;
+};
+
+}  // namespace spray::collectives

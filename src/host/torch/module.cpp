@@ -1,0 +1,79 @@
+// The Python module spray_torch._backend.
+
+#include <pybind11/chrono.h>
+#include <pybind11/stl.h>
+#include <torch/csrc/utils/pybind.h>
+
+#include "host/torch/backend.hpp"
+
+namespace spray::torch_backend {
+namespace {
+
+namespace python = pybind11;
+using collectives::Group;
+
+// The limits of SPRAY_TIMEOUT_MS.
+constexpr std::int64_t kMinTimeoutMs = 100;
+constexpr std::int64_t kMaxTimeoutMs = 3'600'000;
+
+// The interpreter's lock guards it.
+std::vector<std::weak_ptr<Group>> open_groups;
+
+// The group's thread takes the interpreter's lock to free a tensor.
+void delete_group(Group* group) {
+  std::optional<python::gil_scoped_release> release;
+  if (Py_IsInitialized() != 0 && PyGILState_Check() != 0) {
+    release.emplace();
+  }
+  delete group;
+}
+
+// No thread may take the interpreter's lock during its finalization, and a peer may still need the
+// last acknowledgement, which a close delivers.
+void close_groups() {
+  const auto groups = std::exchange(open_groups, {});
+  const python::gil_scoped_release release;
+  for (const std::weak_ptr<Group>& weak_group : groups) {
+    if (const std::shared_ptr<Group> group = weak_group.lock()) {
+      group->abort_group("the process exits");
+    }
+  }
+  Work::wait_for_callbacks();
+}
+
+std::vector<messaging::Name> exchange_names(const messaging::Name& local_name,
+                                            const python::function& gather_values) {
+  const python::bytes value(reinterpret_cast<const char*>(&local_name), sizeof(local_name));
+  std::vector<messaging::Name> names;
+  for (std::string bytes : gather_values(value).cast<std::vector<std::string>>()) {
+    bytes.resize(sizeof(messaging::Name));
+    names.push_back(messaging::Name::import_name(bytes.data()));
+    TORCH_CHECK(names.back().is_valid(), "spray: rank ", names.size() - 1,
+                " has another version of spray_torch");
+  }
+  return names;
+}
+
+c10::intrusive_ptr<c10d::Backend> create_backend(int rank, std::chrono::milliseconds timeout,
+                                                 const std::string& addresses,
+                                                 const python::function& gather_values) {
+  const auto settings = messaging::EndpointSettings::read_environment(
+      addresses.c_str(), static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+                             timeout.count(), kMinTimeoutMs, kMaxTimeoutMs)));
+  const std::shared_ptr<Group> group(
+      new Group(rank, settings,
+                [&](const messaging::Name& name) { return exchange_names(name, gather_values); }),
+      delete_group);
+  std::erase_if(open_groups, std::mem_fn(&std::weak_ptr<Group>::expired));
+  open_groups.push_back(group);
+  return c10::make_intrusive<Backend>(group, timeout);
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_backend, module) {
+  module.def("create_backend", create_backend);
+  python::module_::import("atexit").attr("register")(python::cpp_function(close_groups));
+}
+
+}  // namespace spray::torch_backend
