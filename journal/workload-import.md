@@ -43,3 +43,11 @@ Blocks are no barriers, so sharing one adds no wait. The ring needed `wrap = fal
   but loses the longest task's excess otherwise. It now ends each task with a write of 0 bytes.
 - The published file on 384 GPUs with every size cut to 4 KiB went from 4,550 to 5,004 ms, or 10% and not 5.7%: each further stage adds the longest task, and
   the first microbatch's embedding has a weight gradient of 15 ms.
+
+## On graphs
+
+The blocks above are gone: each stage is one [program](workload-graphs.md), in Megatron's 1F1B order. The published file has 1.0 billion nodes at 130,944 GPUs, and imports in 0.3 s.
+
+- The interleaved schedule needs `ga` to be a multiple of `pp`. For any other, the last batch of microbatches takes the remainder, and the warm-up grows with it. A smaller last batch would make the first stage wait for a result that waits for its own backward pass.
+- Uneven tasks gain from 1F1B: 3 stages with tasks of 1, 5, 1 and 1 ms take 33 ms in place of 36.
+- One layer on 9,216 GPUs takes 525.3 ms in place of 497.9, and GPT-13B 270.9 ms in place of 270.2. A step now includes its last compute time, and a latency for each collective inside a host.

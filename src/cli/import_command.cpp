@@ -65,6 +65,10 @@ class ImportCommand : public Command {
          .target = &chakra_options_.group_path,
          .value_name = "FILE",
          .help = "chakra: JSON file of process groups (default: PREFIX.json, if it exists)"},
+        {.name = "--dimensions",
+         .target = &dimensions_,
+         .value_name = "LIST",
+         .help = "chakra: the ranks in each dimension of involved_dim, such as 8,16"},
         {.name = "--bytes-per-element",
          .target = &chakra_options_.bytes_per_element,
          .value_name = "N",
@@ -94,7 +98,8 @@ class ImportCommand : public Command {
     const trace::ConvertedTrace result = convert_input();
     const graph::Graph& graph = result.graph;
     layout_.gpus_per_host =
-        std::min(gpus_per_host_.value_or(layout_.gpus_per_host), graph.get_rank_count());
+        std::min(gpus_per_host_.value_or(result.has_host_ranks ? 1 : layout_.gpus_per_host),
+                 graph.get_rank_count());
     // The scenario comes last, so that it never names a graph that does not exist.
     write_output(graph_path, graph::format_graph(graph));
     if (!node_map_path_.empty()) {
@@ -116,7 +121,9 @@ class ImportCommand : public Command {
     for (const std::string& warning : result.warnings) {
       fmt::print(stderr, "warning: {}\n", warning);
     }
-    if (!has_fabric_traffic(graph, layout_)) {
+    if (graph.get_communicator_count() == 0) {
+      fmt::print(stderr, "warning: the ranks do not communicate, so the fabric has no traffic\n");
+    } else if (!has_fabric_traffic(graph, layout_)) {
       fmt::print(stderr,
                  "warning: no collective leaves its host, nor any message, so the fabric has no "
                  "traffic; a lower --gpus-per-host puts them on it\n");
@@ -142,6 +149,7 @@ class ImportCommand : public Command {
     require_format("--groups", !chakra_options_.group_path.empty(), format == "chakra");
     require_format("--bytes-per-element", chakra_options_.bytes_per_element.has_value(),
                    format == "chakra");
+    require_format("--dimensions", !dimensions_.empty(), format == "chakra");
     require_format("--flops", !flops_.empty(), format == "chakra");
     require_format("--replicate", chakra_options_.replica_count.has_value(), format == "chakra");
     require_format("--time-unit", !time_unit_.empty(), format == "goal");
@@ -160,6 +168,13 @@ class ImportCommand : public Command {
         throw_option_error("--rows", rows_, "expected an inclusive range such as 3-40");
       }
       aicb_options_.rows = *rows;
+    }
+    for (const std::string_view token : split_tokens(dimensions_, ",x ")) {
+      const std::uint64_t size = parse_decimal(token).value_or(0);
+      if (size == 0 || size > kMaxNicCount) {
+        throw_option_error("--dimensions", dimensions_, "expected rank counts such as 8,16");
+      }
+      chakra_options_.dimensions.push_back(static_cast<std::uint32_t>(size));
     }
     if (!flops_.empty()) {
       chakra_options_.flops =
@@ -225,12 +240,8 @@ class ImportCommand : public Command {
       throw_option_error("--time-unit", time_unit_, "expected ns, us or ps");
     }
     description_ = "Imported from a GOAL schedule.";
-    trace::Trace schedule =
-        trace::read_goal_file(input_path_, trace::kGoalTimeUnits.at(unit_index));
-    if (schedule.has_host_ranks) {
-      layout_.gpus_per_host = 1;
-    }
-    return trace::convert_trace(std::move(schedule), maps_nodes);
+    return trace::convert_trace(
+        trace::read_goal_file(input_path_, trace::kGoalTimeUnits.at(unit_index)), maps_nodes);
   }
 
   void write_output(const std::filesystem::path& path, std::string_view contents) const {
@@ -252,6 +263,7 @@ class ImportCommand : public Command {
   bool overwrites_ = false;
   std::string intra_host_rate_;
   std::string rows_;
+  std::string dimensions_;
   std::string flops_;
   std::string time_unit_;
   std::optional<std::uint32_t> gpus_per_host_;

@@ -14,7 +14,8 @@
 namespace spray {
 namespace {
 
-graph::Graph read_graph_file(const TableReader& table, const std::filesystem::path& directory) {
+trace::ConvertedTrace read_graph_file(const TableReader& table,
+                                      const std::filesystem::path& directory) {
   const ValueReader file = table.require_value("file");
   const std::filesystem::path path = directory / file.read_text();
   const auto format = table.find_value("format");
@@ -27,8 +28,10 @@ graph::Graph read_graph_file(const TableReader& table, const std::filesystem::pa
   const Picoseconds time_unit =
       trace::kGoalTimeUnits.at(unit ? unit->read_choice(trace::kGoalTimeUnitNames) : 0);
   try {
-    return is_goal ? trace::convert_trace(trace::read_goal_file(path, time_unit)).graph
-                   : graph::parse_graph(read_text_file(path, kMaxGraphFileSize), path.string());
+    if (is_goal) {
+      return trace::convert_trace(trace::read_goal_file(path, time_unit));
+    }
+    return {graph::parse_graph(read_text_file(path, kMaxGraphFileSize), path.string()), {}, {}};
   } catch (const InputError& error) {
     file.throw_error(error.what());
   }
@@ -105,14 +108,18 @@ void load_graph_block(const TableReader& table, const Topology& topology,
   if (const auto rate = table.find_value("intra_host_rate"); rate && !rate->is_word("unlimited")) {
     block.intra_host_rate = rate->read_rate(kMinLinkRate, kMaxIntraHostRate);
   }
-  graph::Graph graph = read_graph_file(table, directory);
+  trace::ConvertedTrace file = read_graph_file(table, directory);
+  graph::Graph& graph = file.graph;
+  if (file.has_host_ranks && !table.find_value("ranks_per_host")) {
+    block.ranks_per_host = 1;
+  }
   select_graph_hosts(table, graph.get_rank_count(), block);
   if (const auto stragglers = table.find_value("stragglers")) {
     parse_stragglers(*stragglers, block);
   }
   check_planes(table, topology, graph, block);
   graph.set_algorithm(block.algorithm, block.channel_count);
-  block.graph = graph::SharedGraph(std::move(graph));
+  block.graph = graph::SharedGraph(std::move(graph), std::move(file.warnings));
 }
 
 void build_collective_graph(const TableReader& table, const FabricConfig& fabric,

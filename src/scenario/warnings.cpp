@@ -12,6 +12,9 @@ std::vector<std::string> find_warnings(const Scenario& scenario) {
   std::vector<std::string> warnings;
   const Picoseconds step_period = scenario.job.step_period;
   for (std::size_t index = 0; index < scenario.traffic.size(); ++index) {
+    for (const std::string& warning : scenario.traffic[index].graph.get_warnings()) {
+      warnings.push_back(fmt::format("traffic.{}: {}", index, warning));
+    }
     const std::vector<ListedWrite>& writes = scenario.traffic[index].listed_writes;
     const auto late_count = std::ranges::count_if(
         writes, [&](const ListedWrite& write) { return write.start > step_period; });

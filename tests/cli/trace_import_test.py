@@ -129,6 +129,34 @@ class ChakraTest(CliTestCase):
         self.assertIn("40us stream 2 after 1\n  all-to-all 200B", self.read_file("out.graph"))
         self.assertEqual(self.read_rows("map.csv")[-1], {"rank": "3", "node": "2", "source": "3"})
 
+    def test_involved_dim_selects_the_groups_of_the_given_dimensions(self) -> None:
+        flags = encode_field(1, b"involved_dim") + encode_field(28, encode_field(1, b"\1\0\1"))
+        node = encode_node(1, COLLECTIVE, [], [], encode_field(10, flags), comm_type=0, comm_size=8)
+        for rank in range(12):
+            self.write_rank(rank, [node], "grid")
+        self.assertIn("--dimensions", self.import_trace(prefix="grid", expected_status=2))
+
+        self.import_trace("--dimensions=2,3,2", prefix="grid")
+
+        self.assertIn("communicator 1 ranks 2 3 8 9\n", self.read_file("out.graph"))
+
+    def test_collectives_of_a_group_are_chained_in_the_order_of_the_gpu(self) -> None:
+        # Node 2 becomes ready after node 3, but the GPU takes the lowest ready node first.
+        nodes = [
+            encode_node(1, COMPUTE, extra_fields=encode_field(7, 100)),
+            encode_node(2, COMPUTE, [1], extra_fields=encode_field(7, 100)),
+            encode_node(3, COMPUTE, extra_fields=encode_field(7, 100)),
+            encode_collective(4, ALL_REDUCE, 3, data=[3]),
+            encode_collective(5, ALL_REDUCE, 2, data=[2]),
+        ]
+        for rank in range(2):
+            self.write_rank(rank, nodes, "order")
+
+        self.import_trace(prefix="order")
+
+        expected_text = "all-reduce 2B slot 0 after 2\n  all-reduce 3B slot 0 after 1 2\n"
+        self.assertIn(expected_text, self.read_file("out.graph"))
+
     def test_one_rank_can_stand_for_many(self) -> None:
         self.write_rank(3, [encode_collective(1, ALL_GATHER, 1000, "5")], "single")
         self.assertIn("--replicate", self.import_trace(prefix="single", expected_status=2))
@@ -170,6 +198,8 @@ class ChakraTest(CliTestCase):
         path = self.directory / "model.3.et"
         path.write_bytes(gzip.compress(path.read_bytes())[:-4])
         self.assert_import_refused("the gzip data is truncated or corrupt (rank 3)")
+        path.write_bytes(b"".join(encode_pipeline_rank(3)))
+        self.assert_import_refused("starts with a node, not with metadata")
         path.unlink()
         self.assert_import_refused("rank 3 is missing")
         (self.directory / "model.1.et").unlink()
@@ -193,6 +223,15 @@ class GoalTest(CliTestCase):
         (self.directory / "ring.graph").unlink()
 
         self.assertEqual(self.compute_digest("saved/scenario.toml"), expected_digest)
+
+    def test_ranks_with_several_nics_are_hosts(self) -> None:
+        self.write_file("nics.goal", RING_SCHEDULE.replace("from -1", "from -1 nic 3"))
+
+        self.run_spray("import", "goal", "nics.goal", "--output=nics.toml")
+        options = ("--set=traffic.file=nics.goal", "--set=fabric.nics_per_host=4")
+
+        self.assertIn("hosts = 4\nnics_per_host = 1\n", self.read_file("nics.toml"))
+        self.assertIn("1 on each of hosts 0-3", self.run_spray("check", "nics.toml", *options))
 
     def test_a_sweep_gives_each_run_the_graph(self) -> None:
         self.run_spray("sweep", "ring.toml", "--set=traffic.iterations=1,3", "--output=sweep")

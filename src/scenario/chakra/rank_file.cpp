@@ -50,6 +50,7 @@ std::optional<long double> get_number(const wire::Attribute& attribute) {
       return attribute.as_bool() ? 1 : 0;
     case wire::Attribute::kAsText:
       return parse_decimal(attribute.as_text());
+    case wire::Attribute::kAsFlags:
     case wire::Attribute::VALUE_NOT_SET:
       break;
   }
@@ -62,8 +63,14 @@ class RankParser {
       : location_(fmt::format("{}: rank {}", path.string(), rank)) {}
 
   RankFile parse_messages(std::string_view bytes) && {
-    pop_message(bytes);  // The global metadata.
     wire::Node node;
+    if (const std::string_view metadata = pop_message(bytes);
+        node.ParseFromArray(metadata.data(), static_cast<int>(metadata.size())) &&
+        node.type() != 0) {
+      throw_file_error(
+          "the file starts with a node, not with metadata; spray reads Chakra's schema 0.0.4 and "
+          "later");
+    }
     while (!bytes.empty()) {
       const std::string_view message = pop_message(bytes);
       if (!node.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
@@ -139,6 +146,9 @@ class RankParser {
       is_pytorch_capture_ = is_pytorch_capture_ || name == "rf_id";
       if (name == "is_cpu_op") {
         result.is_cpu_op = get_number(attribute).value_or(0) != 0;
+      } else if (const auto& flags = attribute.as_flags().values();
+                 name == "involved_dim" && std::ranges::count(flags, false) != 0) {
+        result.involved_dimensions.assign(flags.begin(), flags.end());
       } else if (name == "pg_name") {
         result.group_name = attribute.has_as_text()
                                 ? attribute.as_text()
@@ -235,6 +245,9 @@ TraceFiles find_trace_files(const std::filesystem::path& prefix) {
   std::string name = prefix.filename().string();
   if (const std::optional<RankFileName> parts = parse_file_name(name)) {
     name = parts->prefix;
+  } else if (std::filesystem::is_regular_file(prefix, error) &&
+             !list_traces(prefix.parent_path()).contains(name)) {
+    return {prefix, {{0, prefix}}};
   } else if (name.ends_with('.')) {
     name.pop_back();
   }

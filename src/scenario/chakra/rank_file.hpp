@@ -26,6 +26,7 @@ struct FileNode {
   std::optional<long double> destination;
   std::optional<long double> tag;
   std::string group_name;
+  std::vector<bool> involved_dimensions;  // Empty unless one of them is false.
 };
 
 struct RankFile {
@@ -38,7 +39,7 @@ struct RankFile {
 RankFile read_rank_file(const std::filesystem::path& path, trace::Rank rank);
 
 // The files of a trace, from a `prefix` of "PREFIX.RANK.et[.gz]", one such file, or their
-// directory.
+// directory. A file without a rank in its name is rank 0 of a trace of its own.
 struct TraceFiles {
   std::filesystem::path prefix;
   std::vector<std::pair<trace::Rank, std::filesystem::path>> ranks;  // Ascending, and not empty.

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <functional>
 #include <numeric>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/fabric_config.hpp"
@@ -51,6 +53,7 @@ class TraceReader {
         throw_missing_rank(rank, fmt::format("{} exists", files_.ranks[rank].second.string()));
       }
     }
+    check_dimensions();
     const std::filesystem::path default_path = files_.prefix.string() + ".json";
     if (std::error_code error;
         !options.group_path.empty() || std::filesystem::exists(default_path, error)) {
@@ -74,6 +77,14 @@ class TraceReader {
       trace_.warnings.emplace_back(
           "each comm_size is taken as bytes; STAGE writes element counts, which need "
           "--bytes-per-element");
+    }
+    const auto is_subgroup = [&](const auto& group) {
+      return !group.second.ranks.empty() && group.second.ranks.size() < get_file_count();
+    };
+    if (has_unnamed_groups_ && (std::ranges::any_of(file_groups_, is_subgroup) ||
+                                std::ranges::any_of(rank_groups_, is_subgroup))) {
+      trace_.warnings.emplace_back(
+          "collectives without pg_name run on all ranks, although the trace has smaller groups");
     }
     return std::move(trace_);
   }
@@ -110,6 +121,15 @@ class TraceReader {
     }
   }
 
+  void check_dimensions() const {
+    const double rank_count = std::accumulate(options_.dimensions.begin(),
+                                              options_.dimensions.end(), 1.0, std::multiplies{});
+    if (!options_.dimensions.empty() && rank_count != get_file_count()) {
+      throw InputError(fmt::format("{}: --dimensions has {} ranks, but the trace has {}",
+                                   trace_.name, rank_count, get_file_count()));
+    }
+  }
+
   void read_rank(const std::filesystem::path& path) {
     RankFile file = read_rank_file(path, files_.ranks[rank_].first);
     rank_groups_.clear();
@@ -126,12 +146,47 @@ class TraceReader {
     check_groups(rank_groups_);
     trace::RankTrace rank{.nodes = {}, .edges = std::move(file.edges)};
     rank.nodes.reserve(file.nodes.size());
-    for (const FileNode& node : file.nodes) {
+    for (FileNode& node : file.nodes) {
       node_ = &node;
+      if (node.type == NodeType::kCollective && node.group_name.empty() &&
+          !node.involved_dimensions.empty() && !options_.replica_count) {
+        node.group_name = define_dimension_group(node.involved_dimensions);
+      }
       rank.nodes.push_back(convert_node());
       rank.nodes.back().id = node.id;
     }
     trace_.add_rank(std::move(rank));
+  }
+
+  // Returns the name of the group of ranks that differ from this one only in those dimensions.
+  std::string define_dimension_group(const std::vector<bool>& involved_dimensions) {
+    if (options_.dimensions.empty()) {
+      throw_error(
+          "involved_dim selects some of the network's dimensions; pass their sizes with "
+          "--dimensions");
+    }
+    std::string name = fmt::format(
+        "involved_dim {}",
+        fmt::join(std::vector<int>(involved_dimensions.begin(), involved_dimensions.end()), ""));
+    const auto [entry, is_new] = rank_groups_.try_emplace(name);
+    std::vector<Rank>& ranks = entry->second.ranks;
+    if (!is_new) {
+      return name;
+    }
+    ranks = {rank_};
+    for (std::uint32_t dimension = 0, stride = 1; dimension < options_.dimensions.size();
+         stride *= options_.dimensions[dimension++]) {
+      if (dimension < involved_dimensions.size() && involved_dimensions[dimension]) {
+        const std::uint32_t size = options_.dimensions[dimension];
+        const std::vector<Rank> previous_ranks = std::exchange(ranks, {});
+        for (std::uint32_t coordinate = 0; coordinate < size; ++coordinate) {
+          for (const Rank rank : previous_ranks) {
+            ranks.push_back(rank + (coordinate - rank_ / stride % size) * stride);
+          }
+        }
+      }
+    }
+    return name;
   }
 
   [[nodiscard]] std::uint64_t read_integer(std::string_view name,
@@ -232,6 +287,7 @@ class TraceReader {
     }
     TraceNode result{.operation = {}, .peer = find_group()};
     const std::vector<Rank>& ranks = trace_.groups[result.peer];
+    has_unnamed_groups_ = has_unnamed_groups_ || node_->group_name.empty();
     result.operation.kind = NodeKind::kCollective;
     Collective& collective = result.operation.collective;
     collective.kind = kCollectiveKinds.at(type);
@@ -284,6 +340,7 @@ class TraceReader {
   std::map<std::tuple<std::string, Rank, std::size_t>, Group>
       groups_;  // By name, first rank and size.
   bool has_operation_counts_ = false;
+  bool has_unnamed_groups_ = false;
   // Of the current rank and node.
   Rank rank_ = 0;
   ProcessGroups rank_groups_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "scenario/trace/trace.hpp"
 
@@ -11,7 +12,9 @@ namespace spray::chakra {
 inline constexpr double kDefaultFlops = 4e14;
 
 struct ReadOptions {
-  std::filesystem::path group_path;                // Empty: "PREFIX.json", if it exists.
+  std::filesystem::path group_path;  // Empty: "PREFIX.json", if it exists.
+  // The ranks in each dimension of ASTRA-sim's network, the first being adjacent ranks.
+  std::vector<std::uint32_t> dimensions;
   std::optional<std::uint32_t> bytes_per_element;  // Multiplies each comm_size.
   std::optional<double> flops;  // Gives a duration to the nodes that have only num_ops.
   // The trace is one rank's file, which this many ranks run, with every group as all of them.

@@ -5,7 +5,8 @@
 
 namespace spray::graph {
 
-SharedGraph::SharedGraph(Graph graph) : graph_(std::make_shared<Graph>(std::move(graph))) {}
+SharedGraph::SharedGraph(Graph graph, std::vector<std::string> warnings)
+    : graph_(std::make_shared<Graph>(std::move(graph))), warnings_(std::move(warnings)) {}
 
 bool SharedGraph::operator==(const SharedGraph& other) const {
   return graph_ == other.graph_ || (graph_ && other.graph_ && *graph_ == *other.graph_);

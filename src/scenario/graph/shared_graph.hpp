@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <string>
+#include <vector>
 
 namespace spray {
 
@@ -15,11 +17,13 @@ class Graph;
 class SharedGraph {
  public:
   SharedGraph() = default;
-  explicit SharedGraph(Graph graph);
+  explicit SharedGraph(Graph graph, std::vector<std::string> warnings = {});
 
   explicit operator bool() const { return graph_ != nullptr; }
   const Graph& operator*() const { return *graph_; }
   const Graph* operator->() const { return graph_.get(); }
+  // From reading its file. They are neither compared nor saved.
+  [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
   bool operator==(const SharedGraph& other) const;
 
   void visit_state(ArchiveReader& archive);
@@ -27,6 +31,7 @@ class SharedGraph {
 
  private:
   std::shared_ptr<Graph> graph_;
+  std::vector<std::string> warnings_;
 };
 
 }  // namespace graph

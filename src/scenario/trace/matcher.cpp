@@ -68,10 +68,14 @@ class Matcher {
 
   std::vector<Message> match_nodes() && {
     while (!events_.empty()) {
-      const auto [time, index, rank] = events_.top();
+      const auto [time, is_dispatch, index, rank] = events_.top();
       events_.pop();
       now_ = time;
-      start_node(rank, index);
+      if (is_dispatch) {
+        dispatch_stream(rank, index);
+      } else {
+        start_node(rank, index);
+      }
     }
     post_blocked_messages();
     for (const PostedQueue* queue : {&sends_, &receives_}) {
@@ -97,10 +101,18 @@ class Matcher {
     std::uint32_t pending_count = 0;
     std::uint32_t sequence = 0;  // Of a collective, among the rank's in its group.
   };
+  template <typename Value>
+  using MinHeap = std::priority_queue<Value, std::vector<Value>, std::greater<>>;
+
+  struct StreamState {
+    MinHeap<std::pair<NodeIndex, NodeIndex>> ready_nodes;  // The position, and the index.
+    bool has_dispatch_event = false;
+  };
   struct RankState {
     Adjacency successors;
     std::vector<NodeState> nodes;
-    std::vector<double> stream_free_times;
+    std::vector<NodeIndex> positions;  // In topological order, as in the program.
+    std::vector<StreamState> streams;
     std::uint32_t wildcard_mask = 1;  // Bit w: a receive has the wildcards w of visit_send_keys.
   };
   struct GroupState {
@@ -118,6 +130,7 @@ class Matcher {
     const RankTrace& source = trace_->ranks[rank];
     RankState& state = ranks_.emplace_back();
     state.successors = source.list_successors();
+    state.positions = invert_order(source.sort_topologically());
     state.nodes.resize(source.nodes.size());
     for (const Edge& edge : source.edges) {
       ++state.nodes[edge.successor].pending_count;
@@ -130,26 +143,48 @@ class Matcher {
       } else if (node.operation.kind == NodeKind::kReceive) {
         state.wildcard_mask |=
             1U << ((node.peer == kAnyRank ? 1 : 0) + (node.tag == kAnyTag ? 2 : 0));
-      } else if (node.operation.stream >= state.stream_free_times.size()) {
-        state.stream_free_times.resize(node.operation.stream + 1);
+      } else if (node.operation.stream >= state.streams.size()) {
+        state.streams.resize(node.operation.stream + 1);
       }
       if (state.nodes[index].pending_count == 0) {
-        events_.emplace(0.0, index, rank);
+        events_.emplace(0.0, false, index, rank);
       }
     }
   }
 
   void start_node(Rank rank, NodeIndex index) {
     const graph::Operation& operation = get_node(rank, index).operation;
-    if (operation.kind == NodeKind::kCompute) {
-      double& free_time = ranks_[rank].stream_free_times[operation.stream];
-      free_time = std::max(now_, operation.stream == 0 ? 0.0 : free_time) +
-                  std::chrono::duration<double, std::nano>(operation.duration).count();
-      end_node(rank, index, free_time);
+    if (operation.stream != 0) {
+      StreamState& stream = ranks_[rank].streams[operation.stream];
+      stream.ready_nodes.emplace(ranks_[rank].positions[index], index);
+      if (!std::exchange(stream.has_dispatch_event, true)) {
+        events_.emplace(now_, true, operation.stream, rank);
+      }
+    } else if (operation.kind == NodeKind::kCompute) {
+      run_computation(rank, index);
     } else if (operation.kind == NodeKind::kCollective) {
       join_collective(rank, index);
     } else {
       post_message(rank, index);
+    }
+  }
+
+  // Returns the time of its end.
+  double run_computation(Rank rank, NodeIndex index) {
+    const double end_time =
+        now_ +
+        std::chrono::duration<double, std::nano>(get_node(rank, index).operation.duration).count();
+    end_node(rank, index, end_time);
+    return end_time;
+  }
+
+  void dispatch_stream(Rank rank, std::uint32_t stream_index) {
+    StreamState& stream = ranks_[rank].streams[stream_index];
+    stream.has_dispatch_event = !stream.ready_nodes.empty();
+    if (stream.has_dispatch_event) {
+      events_.emplace(run_computation(rank, stream.ready_nodes.top().second), true, stream_index,
+                      rank);
+      stream.ready_nodes.pop();
     }
   }
 
@@ -161,7 +196,7 @@ class Matcher {
       NodeState& state = ranks_[rank].nodes[successor];
       state.ready_time = std::max(state.ready_time, time);
       if (--state.pending_count == 0) {
-        events_.emplace(state.ready_time, successor, rank);
+        events_.emplace(state.ready_time, false, successor, rank);
       }
     }
   }
@@ -285,12 +320,13 @@ class Matcher {
                     node.tag == kAnyTag ? "any tag" : fmt::format("tag {}", node.tag)));
   }
 
-  using Event = std::tuple<double, NodeIndex, Rank>;  // A node becomes ready.
+  // With false, the node of that index becomes ready. With true, the stream of that index is idle.
+  using Event = std::tuple<double, bool, std::uint32_t, Rank>;
 
   Trace* trace_;
   std::vector<RankState> ranks_;
   std::vector<GroupState> groups_;
-  std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
+  MinHeap<Event> events_;
   double now_ = 0.0;
   bool is_blocked_ = false;  // No further node starts.
   PostedQueue sends_;

@@ -191,7 +191,7 @@ ConvertedTrace convert_trace(Trace trace, bool maps_nodes) {
   }
 
   ConvertedTrace result{std::move(builder).build_graph(), std::move(trace.warnings),
-                        maps_nodes ? "rank,node,source\n" : ""};
+                        maps_nodes ? "rank,node,source\n" : "", trace.has_host_ranks};
   try {
     graph::validate_graph(result.graph, [&](Rank rank, NodeIndex index) {
       return trace.format_phrase(ids[rank % ids.size()][index]);

@@ -39,6 +39,7 @@ struct ConvertedTrace {
   graph::Graph graph;
   std::vector<std::string> warnings;
   std::string node_map;  // CSV: each node's rank, index in the graph, and name in the trace.
+  bool has_host_ranks = false;
 };
 
 // Matches the messages and the collectives, and returns a validated graph. Throws InputError.
