@@ -29,3 +29,22 @@ On three new seeds and 21 jobs, with 400 Gbit/s and 48 KiB buffers too: -6.8% in
 - **Every idle connection should drop its grant.** The dispatch gains as much, but repeated incasts lose up to 23%.
 - **The multiple should stay at 1.** That changed nothing for the dispatch, and an incast took 70% longer.
 - **Pacing 5 to 15% below the grant** gave 1,539 to 1,603 us.
+
+## An equal start
+
+The dispatch still took 1,266 us. Its senders finish their first flight at 305 us, and the first NACK returns at 420, so the hot receiver idles for the difference. In a survey, any trim at all made the step last its first flight and two round trips.
+A sender cannot see the hot receiver, but 1 / n of the line rate for each of n peers overloads none.
+
+| Start of an uneven burst | Dispatch, us | 30 skewed all-to-alls on links of 5 to 100 us, over the earlier time |
+| --- | ---: | ---: |
+| Shares by size | 1,263 | 1 |
+| 1 / n, where n counts the connections that still have a backlog | 1,246 | 1.07 |
+| n is the peak of the burst | 1,215 | 0.90 |
+| ... and a margin of 3 to 5% | 1,236 | 0.87 |
+| ... and a near receiver's first grant raises nothing for a round trip (chosen) | 1,177 | 0.85 |
+
+The second row is why an earlier attempt failed: the heavy writes sped up as the light ones ended, and were trimmed at the worst time.
+
+On 45 new seeds, skewed all-to-alls take 0.87 of the earlier time, and retransmit 3% instead of 15%. Independent random sizes take 0.997, windows 0.996, and either beside a permutation 1.009.
+**This is a trade-off.** Where no receiver is hot, a heavy write is slowed for nothing, by up to a round trip: 7 of those 45 jobs lose over 3%, the worst 46%, and the worst of 45 others 71%. The bound of a third of the write's share limits that.
+Exempting a write with most of its NIC's bytes did not help. With a round trip below three buffers the rule gains 0.5% for skew and loses 1 to 5% for random sizes, so it is off there.

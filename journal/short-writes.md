@@ -76,3 +76,16 @@ A second attempt added headroom: for 40 us after a short write, the all-to-all l
 
 The trims end, but a round still takes 35 to 45 us instead of 21, and the first one 140 us behind the all-to-all's write. None reaches 1,070 us, so none is kept.
 Letting the leaf arbiter grant 1.2 or 1.5 times the uplinks does not help a ring of 16 rounds at 4:1 either (962 and 918 us against 912); [the opposite does](leaf-arbiter.md#short-rounds-a-reserve-for-nics-that-pause).
+A [hint](chains.md) later reached 1,050 us.
+
+## Lone packets beside long writes, again
+
+The late packets are trimmed 1.5 to 3 us after the start. Their retransmissions race the end of the eight first bursts, and meet a full queue or a second trim. Runs that are `broken`, of 30 with three steps each:
+
+| Change | `broken` |
+| --- | ---: |
+| None | 8 |
+| The long writes pause for 0.3, 0.75 or 1 D after their burst, not 0.5 | 9, 19, 26 |
+| A lone retransmission waits 0.1 or 0.2 D | 11, 4; 8 if only before an overload is reported |
+
+The mean ratio stays at 2.9 or more in all of them, so none is kept. Two round trips and a full queue are 2.8 times the fair share.

@@ -39,8 +39,11 @@ struct Transmission {
   std::uint32_t unacknowledged_count = 0;
   std::uint32_t in_flight_count = 0;
   std::uint32_t turn_stripe_count = 1;  // Of each of the connection's turns.
-  bool is_shared_start = false;  // No ACK of this burst has come, and the NIC has other peers.
-  bool is_chained = false;       // Its credit spans the pause between two writes.
+  // In the first round trip of a NIC with several peers, with shallow buffers: the line rate over
+  // the highest rate of the connection. Otherwise 0.
+  float start_divisor = 0;
+  bool is_starting = false;  // No ACK of this burst has come.
+  bool is_chained = false;   // Its credit spans the pause between two writes.
 };
 
 // What the stripe tells the receiver.

@@ -49,6 +49,7 @@ std::uint32_t Sender::post_write(NicContext& nic, const PathHealth& health,
   if (is_nic_idle) {
     nic.ports.reset_control_time();
     train_.reset_length();
+    start_end_time_ = now + profile.round_trip;
   }
   const bool is_ordered = order_write(nic, health, request, index, now);
   const std::uint32_t write_index =

@@ -95,11 +95,11 @@ class Sender {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_send_time_, next_probe_time_, port_ready_time_, lacking_share_, detour_planes_,
-            detour_connection_index_, congestion_, connections_, writes_, scheduler_,
-            retransmission_queue_, local_queue_, recovery_, detector_, paths_, uplink_balancer_,
-            uplink_pacer_, connection_indices_, overlaps_, rounds_, parity_blocks_,
-            first_incarnation_, unused_incarnation_, train_);
+    archive(next_send_time_, next_probe_time_, port_ready_time_, start_end_time_, lacking_share_,
+            detour_planes_, detour_connection_index_, congestion_, connections_, writes_,
+            scheduler_, retransmission_queue_, local_queue_, recovery_, detector_, paths_,
+            uplink_balancer_, uplink_pacer_, connection_indices_, overlaps_, rounds_,
+            parity_blocks_, first_incarnation_, unused_incarnation_, train_);
   }
 
  private:
@@ -255,6 +255,8 @@ class Sender {
   void add_train_stripes(NicContext& nic, std::uint32_t first_id, std::uint32_t stripe_count,
                          const SendOpportunity& opportunity);
   void take_new_packets(NicContext& nic, SentStripe& sent, std::uint32_t packet_count);
+  [[gnu::noinline]] float compute_start_divisor(std::uint32_t connection_index,
+                                                Picoseconds now) const;
   void record_transmission(const NicContext& nic, std::uint32_t connection_index,
                            PacketHeader& header, const Route& route, std::uint32_t new_stripe_count,
                            const SendOpportunity& opportunity);
@@ -327,6 +329,7 @@ class Sender {
   Picoseconds next_send_time_ = kNever;
   Picoseconds next_probe_time_ = kNever;  // Of the LossDetector.
   Picoseconds port_ready_time_{0};        // No usable port takes data earlier.
+  Picoseconds start_end_time_{0};         // A round trip after the latest post to an idle NIC.
   float lacking_share_ = 0;  // Of the recent stripes, those whose peer lacked a usable plane.
 
   PlaneMask detour_planes_ = 0;  // Whose routes were retired for the previous stripe.

@@ -42,5 +42,14 @@ TEST(LastRoundTripTest, IncastOnLongLinksLosesAtMostTwoRoundTripsToTrims) {
   EXPECT_LE(find_slowest_write(record), 650us + 3 * 400us);
 }
 
+// Every write would end before its first grant, and one trim would cost a further 400 us.
+TEST(LastRoundTripTest, SkewedAllToAllOnLongLinksOverloadsNoReceiver) {
+  const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
+    fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, link_delay = "50us" }
+    traffic = [{ pattern = "all-to-all", size = "500kB", skew = 0.5 }])"));
+  EXPECT_LE(find_slowest_write(record), 200us + 420us);
+  EXPECT_EQ(record.totals.counters.retransmitted_packets, 0);
+}
+
 }  // namespace
 }  // namespace spray::promises

@@ -53,8 +53,9 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
   const bool was_scheduled = is_scheduled_ != 0;
   is_scheduled_ = has_credit_ = is_grant_final_ = 0;
   // The grants of an earlier burst would skew this one for a whole round trip.
-  if (transmission.is_shared_start && has_shallow_buffers(profile)) {
-    divisor_bits_ = 0;
+  if (transmission.start_divisor != 0) [[unlikely]] {
+    set_grant_divisor(CompactNumber::encode(
+        std::max(transmission.start_divisor, transmission.is_starting ? 1 : get_divisor())));
   }
   if (divisor_bits_ == 0) {
     next_send_time_ = now - profile.round_trip;

@@ -72,6 +72,7 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
       (shares_.get_count() > 1 && entry.share.size.decode() >= 2 * earlier_weight) ||
       (entry.state == State::kQueued && (entry.share.is_high_priority != was_high_priority ||
                                          (entry.is_chained && !continues_chain)));
+  collective_.max_count = std::max(collective_.max_count, shares_.get_count());
   collective_.max_size_sum = std::max(collective_.max_size_sum, shares_.get_size_sum());
   if (hint.group_size != 0) {
     collective_.interval = std::max(collective_.interval, compute_interval(entry));

@@ -119,6 +119,17 @@ class Scheduler {
                           profile.max_window * entry.share.size.decode() / shares_.get_size_sum())
                : share * profile.max_window;
   }
+  // The line rate over a rate that overloads no receiver if all NICs have as many peers. A heavy
+  // write often goes to a hot receiver, but may not, so it keeps a third of its own share.
+  [[nodiscard]] float compute_equal_divisor(std::uint32_t index) const {
+    constexpr float kMargin = 1.04F;  // For the ACKs, and for senders that start apart.
+    constexpr float kMaxStretch = 3;
+    return std::min(kMargin * static_cast<float>(collective_.max_count),
+                    kMaxStretch * collective_.max_size_sum /
+                        std::max(static_cast<float>(get_active_size(index)), 1.0F));
+  }
+  // The most connections with a backlog since the NIC had none, or began an all-to-all.
+  [[nodiscard]] std::uint32_t get_peak_count() const { return collective_.max_count; }
   // The posted size, or 0 once all of it is sent.
   [[nodiscard]] std::int64_t get_active_size(std::uint32_t index) const {
     return entries_[index].share.is_active
@@ -188,6 +199,7 @@ class Scheduler {
     NicId root = 0;
     std::uint32_t unposted_count = 0;
     std::uint32_t posting_turn_count = 0;  // Of all connections, while `unposted_count` was not 0.
+    std::uint32_t max_count = 0;           // Of connections with a backlog, like `max_size_sum`.
     float interval = 0;      // The longest of its connections: the virtual time of a round.
     float max_size_sum = 0;  // Of all connections, at a post since `start_time`.
     bool is_paced = false;  // By oversubscribed uplinks, where a steady rate needs the exact order.
