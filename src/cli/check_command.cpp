@@ -127,24 +127,6 @@ void print_lists(const std::vector<TrafficBlock>& blocks) {
   }
 }
 
-void print_graphs(const std::vector<TrafficBlock>& blocks) {
-  for (std::size_t index = 0; index < blocks.size(); ++index) {
-    const TrafficBlock& block = blocks[index];
-    if (block.pattern != TrafficPattern::kGraph) {
-      continue;
-    }
-    std::uint64_t node_count = 0;
-    for (graph::Rank rank = 0; rank < block.graph->get_rank_count(); ++rank) {
-      node_count += block.graph->get_program(rank).get_node_count();
-    }
-    print_row(fmt::format("traffic {}", index),
-              fmt::format("a graph; ranks: {}, distinct programs: {}, nodes: {}, iterations: {}",
-                          format_count(block.graph->get_rank_count()),
-                          format_count(block.graph->get_programs().size()),
-                          format_count(node_count), format_count(block.iteration_count)));
-  }
-}
-
 void print_faults(const std::vector<Fault>& faults) {
   print_row("faults", format_count(faults.size()));
   for (std::size_t index = 0; index < std::min(faults.size(), kMaxListedFaultCount); ++index) {
@@ -174,7 +156,6 @@ class CheckCommand : public Command {
     print_fabric(model.topology);
     print_load(model);
     print_lists(model.scenario.traffic);
-    print_graphs(model.scenario.traffic);
     print_faults(model.scenario.faults);
     const std::uint32_t thread_count = scenario_options_.get_thread_count();
     const auto required_size =

@@ -17,10 +17,10 @@ namespace {
 
 constexpr std::size_t kMaxRowCount = 6;
 
-std::string format_steps(const std::vector<StepResult>& steps) {
+std::string format_steps(const std::vector<StepResult>& steps, bool has_jobs) {
   constexpr std::string_view kRow = "{:>5}  {:>13}  {:>13}  {:>8}  {}\n";
   std::string text =
-      fmt::format(kRow, "step", "slowest write", "ideal", "slowdown", "ideal set by");
+      fmt::format(kRow, "step", has_jobs ? "time" : "slowest write", "ideal", "slowdown", "ideal set by");
   for (const std::uint32_t index : select_largest_indices(
            steps.size(), kMaxRowCount,
            [&](std::uint32_t step) { return steps[step].get_duration().count(); })) {
@@ -134,7 +134,7 @@ std::string format_result_table(const RunSummary& summary) {
   if (results.steps.empty()) {
     return "No step finished.\n";
   }
-  std::string text = format_steps(results.steps);
+  std::string text = format_steps(results.steps, summary.scenario.has_graph_pattern());
   text += format_block_table(summary) + format_job_table(summary) + format_critical_path(summary);
   if (!summary.scenario.faults.empty()) {
     text += format_faults(summary.scenario.faults, results);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
+
 namespace spray::metrics {
 
 void CollectiveBounds::bound_members(const workload::NodePart& part, std::span<Member> members) {
@@ -16,8 +18,10 @@ void CollectiveBounds::bound_members(const workload::NodePart& part, std::span<M
   }
   delivery_times_.assign(receive_count, kUnset);
   for (std::uint32_t member = 0; member < members.size(); ++member) {
-    for (std::uint32_t index = 0, end = part.schedule.count_sends(member); index < end; ++index) {
-      try_bound_send(member, index);
+    // The sends that wait for nothing have the lowest indexes.
+    const std::uint32_t count = part.schedule.count_sends(member);
+    for (std::uint32_t index = 0; index < count && try_bound_send(member, index);) {
+      ++index;
     }
   }
   while (!pending_deliveries_.empty()) {
@@ -30,12 +34,13 @@ void CollectiveBounds::bound_members(const workload::NodePart& part, std::span<M
       try_bound_send(delivery.member, index);
     }
   }
+  SPRAY_CHECK(std::ranges::count(delivery_times_, kUnset) == 0);
   for (std::uint32_t member = 0; member < members.size(); ++member) {
     add_port_bounds(member);
   }
 }
 
-void CollectiveBounds::try_bound_send(std::uint32_t member, std::uint32_t index) {
+bool CollectiveBounds::try_bound_send(std::uint32_t member, std::uint32_t index) {
   const Transfer send = part_->schedule.get_send(member, index);
   Member& sender = members_[member];
   Member& receiver = members_[send.peer];
@@ -44,7 +49,7 @@ void CollectiveBounds::try_bound_send(std::uint32_t member, std::uint32_t index)
   for (std::uint32_t end = send.dependencies.end; end > send.dependencies.begin; --end) {
     const Picoseconds time = delivery_times_[state.first_receive + end - 1];
     if (time == kUnset) {
-      return;
+      return false;
     }
     start = std::max(start, time);
   }
@@ -77,6 +82,7 @@ void CollectiveBounds::try_bound_send(std::uint32_t member, std::uint32_t index)
   sender.end = std::max(sender.end, add_saturating(start, durations.completion));
   receiver.end = std::max(receiver.end, delivery_time);
   pending_deliveries_.push_back({delivery_time, send.peer, send.peer_index});
+  return true;
 }
 
 void CollectiveBounds::add_port_bounds(std::uint32_t member) {

@@ -34,7 +34,14 @@ class PathTracer final : private GraphPathVisitor {
         topology_(&topology),
         plan_(&plan),
         chunk_(&chunk),
-        index_(topology, plan, chunk) {}
+        index_(topology, plan, chunk) {
+    for (const LeafRows& rows : chunk.rows) {
+      for (const RankRecord& record : rows.ranks) {
+        graph_paths_.try_emplace(record.traffic_block, plan, index_, chunk.step, record.traffic_block)
+            .first->second.add_record(record);
+      }
+    }
+  }
 
   CriticalPath trace_path() && {
     Cause cause = find_last_event();
@@ -90,11 +97,6 @@ class PathTracer final : private GraphPathVisitor {
     return rank != nullptr ? rank->time : chunk_->start_time;
   }
 
-  GraphPath& get_graph_path(std::uint32_t traffic_block) {
-    return graph_paths_.try_emplace(traffic_block, *plan_, *chunk_, index_, traffic_block)
-        .first->second;
-  }
-
   [[nodiscard]] Cause find_last_event() const {
     Cause cause;
     for (const auto& [traffic_block, graph] : chunk_->graphs) {
@@ -129,7 +131,7 @@ class PathTracer final : private GraphPathVisitor {
     for (const std::uint32_t predecessor : plan_->get_config(traffic_block).predecessors) {
       const auto* segment = plan_->find_segment(nic, predecessor);
       if (segment != nullptr && chunk_->graphs.contains(predecessor)) {
-        const Picoseconds time = get_graph_path(predecessor).get_rank_end(segment->member);
+        const Picoseconds time = graph_paths_.at(predecessor).get_rank_end(segment->member);
         cause = time > get_time(cause) ? RankEnd{predecessor, segment->member, time} : cause;
       }
     }
@@ -174,7 +176,7 @@ class PathTracer final : private GraphPathVisitor {
 
   Cause add_rank(const RankEnd& end) {
     enter_block(end.traffic_block);
-    GraphPath& graph = get_graph_path(end.traffic_block);
+    GraphPath& graph = graph_paths_.at(end.traffic_block);
     const graph::Rank rank = graph.trace_rank(end.rank, *this);
     const NicId nic = plan_->get_members(end.traffic_block)[rank];
     const Cause predecessor = find_predecessor_event(end.traffic_block, nic);
@@ -286,7 +288,7 @@ class PathTracer final : private GraphPathVisitor {
               get_wire_size(write.size, scenario_->transport.mtu)};
     if (block.has_graph()) {
       const auto sum_size = [&](EdgeDirection direction) {
-        return get_graph_path(write.traffic_block)
+        return graph_paths_.at(write.traffic_block)
             .sum_concurrent_size(event, release_time, direction, scenario_->transport.mtu);
       };
       return {load,

@@ -16,6 +16,11 @@ using graph::NodeIndex;
 using graph::NodeKind;
 using workload::NodeInstance;
 
+// A step that fails early can have bounds beyond the clock's range.
+Picoseconds add_duration(Picoseconds time, Picoseconds duration) {
+  return duration > kNever - std::chrono::days{1} - time ? kNever : time + duration;
+}
+
 // Visits the nodes of each iteration in a topological order of all ranks. A faster network can
 // change the order in which a stream selects its nodes, and so delay one. The bounds therefore use
 // only the part of that order which is certain.
@@ -97,7 +102,7 @@ class GraphPropagator {
       case NodeKind::kCompute:
         end_node(
             instance,
-            {start, add_saturating(start, layout_->compute_duration(instance.rank, operation))});
+            {start, add_duration(start, layout_->compute_duration(instance.rank, operation))});
         break;
       case NodeKind::kSend:
         start_send(layout_->get_part(instance));
@@ -211,7 +216,7 @@ class GraphPropagator {
     std::ranges::sort(stream_nodes_);
     std::vector<Picoseconds> idle_times(program.get_stream_count());
     for (const auto& [start, duration, stream] : stream_nodes_) {
-      idle_times[stream] = add_saturating(std::max(idle_times[stream], start), duration);
+      idle_times[stream] = add_duration(std::max(idle_times[stream], start), duration);
     }
     result_.rank_ends[rank] = std::max(result_.rank_ends[rank], std::ranges::max(idle_times));
   }

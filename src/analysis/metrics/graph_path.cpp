@@ -10,22 +10,13 @@ using workload::EdgeDirection;
 using workload::NodeInstance;
 using workload::NodePart;
 
-GraphPath::GraphPath(const workload::TrafficPlan& plan, const ResultChunk& chunk,
-                     const ChainIndex& index, std::uint32_t traffic_block)
+GraphPath::GraphPath(const workload::TrafficPlan& plan, const ChainIndex& index, std::uint32_t step, std::uint32_t traffic_block)
     : plan_(&plan),
       index_(&index),
       layout_(plan.find_graph_layout(traffic_block)),
-      step_(chunk.step),
+      step_(step),
       traffic_block_(traffic_block),
-      records_(layout_->get_nics().size()) {
-  for (const LeafRows& rows : chunk.rows) {
-    for (const RankRecord& record : rows.ranks) {
-      if (record.traffic_block == traffic_block) {
-        records_.at(record.rank) = &record;
-      }
-    }
-  }
-}
+      records_(layout_->get_nics().size()) {}
 
 NodeTimes GraphPath::get_times(NodeInstance instance) const {
   return records_[instance.rank]->nodes[layout_->get_instance_index(instance)];

@@ -27,9 +27,12 @@ class GraphPathVisitor {
 // Finds, in the records of a step with no failed write, what each node of a graph block waited for.
 class GraphPath {
  public:
-  // The arguments must outlive the object. `chunk` has its rows in leaf order.
-  GraphPath(const workload::TrafficPlan& plan, const ResultChunk& chunk, const ChainIndex& index,
+  // `plan` and `index` must outlive the object.
+  GraphPath(const workload::TrafficPlan& plan, const ChainIndex& index, std::uint32_t step,
             std::uint32_t traffic_block);
+
+  // Call first, for each rank. `record` must outlive the object.
+  void add_record(const RankRecord& record) { records_.at(record.rank) = &record; }
 
   [[nodiscard]] Picoseconds get_rank_start(graph::Rank rank) const {
     return records_[rank]->iterations.front().start;

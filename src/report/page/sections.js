@@ -61,7 +61,7 @@ function showFigures() {
       ? ["Failed steps", formatNumber(failedStepCount), `of ${formatCount(stepCount, "step")}`]
       : ["Slowdown", formatNumber(slowestStep.slowdown, 3), slowdownText],
     [
-      "Slowest write",
+      data.jobs.count > 0 ? "Step time" : "Slowest write",
       formatOutcomeTime(getStepTime(slowestStep), failedStepCount > 0),
       `ideal ${formatTime(slowestStep.ideal_ns)}`,
     ],

@@ -36,6 +36,7 @@ void GraphLayoutBuilder::classify_communicators() {
       pattern.push_back(
           first_members.try_emplace(layout_->hosts_[member.rank], pattern.size()).first->second);
     }
+    host_counts_.push_back(static_cast<std::uint32_t>(first_members.size()));
     layout_->members_per_host_.push_back(
         graph_->count_members_per_host(communicator, layout_->block_->ranks_per_host));
     host_pattern_ids_.push_back(pattern_ids.try_emplace(pattern, pattern_ids.size()).first->second);
@@ -67,44 +68,52 @@ GraphLayoutBuilder::ProgramSummary GraphLayoutBuilder::summarize_program(
   return summary;
 }
 
+TrafficLoad GraphLayoutBuilder::add_transfers(const Collective& collective, graph::Binding binding,
+                                              EdgeDirection direction, WriteMap& map) const {
+  const std::span<const graph::Member> members = graph_->get_members(binding.communicator);
+  const std::uint32_t host_size = layout_->members_per_host_[binding.communicator];
+  const CollectiveSchedule schedule(collective, static_cast<std::uint32_t>(members.size()), host_size);
+  const bool is_outgoing = direction == EdgeDirection::kOutgoing;
+  const std::uint32_t count =
+      is_outgoing ? schedule.count_sends(binding.member) : schedule.count_receives(binding.member);
+  // The transfers between hosts of these two grow with the group. They differ by at most a byte, and
+  // all are writes or none is, so the first stands for all.
+  const bool is_exchange = collective.kind == CollectiveKind::kAllToAll &&
+                           host_counts_[binding.communicator] * host_size == members.size();
+  const std::uint32_t first_uniform =
+      schedule.is_ring() || is_exchange ? schedule.count_local_transfers() : count;
+  TrafficLoad load;
+  std::set<std::uint32_t> peers;
+  for (std::uint32_t index = 0; index < count && index <= first_uniform; ++index) {
+    const Transfer transfer = is_outgoing ? schedule.get_send(binding.member, index)
+                                          : schedule.get_receive(binding.member, index);
+    const std::uint32_t run_length = index == first_uniform ? count - index : 1;
+    const bool is_write =
+        !layout_->is_intra_host(members[binding.member].rank, members[transfer.peer].rank);
+    map.add_transfers(run_length, is_write);
+    if (is_write) {
+      load += TrafficLoad{1, 0, static_cast<double>(transfer.size),
+                          static_cast<double>(count_packets(transfer.size, mtu_))}
+                  .repeat_writes(run_length);
+      peers.insert(transfer.peer);
+    }
+  }
+  load.connection_count = is_exchange ? load.write_count : peers.size();
+  return load;
+}
+
 const GraphLayoutBuilder::MemberSummary& GraphLayoutBuilder::summarize_member(
     const NodeClass& node_class, graph::Binding binding) {
   std::vector<MemberSummary>& summaries =
       member_summaries_[std::uint64_t{node_class.collective_id} << 32 |
                         host_pattern_ids_[binding.communicator]];
-  const std::span<const graph::Member> members = graph_->get_members(binding.communicator);
-  const auto member_count = static_cast<std::uint32_t>(members.size());
-  const CollectiveSchedule schedule(node_class.operation->collective, member_count,
-                                    layout_->members_per_host_[binding.communicator]);
-  std::vector<std::uint32_t> peers;
+  const Collective& collective = node_class.operation->collective;
   std::uint64_t transfer_count = 0;
-  for (auto member = static_cast<std::uint32_t>(summaries.size()); member < member_count;
-       ++member) {
-    const std::uint32_t host = layout_->hosts_[members[member].rank];
-    const auto add_transfers = [&](std::uint32_t count, auto get_transfer, WriteMap& map) {
-      TrafficLoad load;
-      peers.clear();
-      for (std::uint32_t index = 0; index < count; ++index) {
-        const Transfer transfer = (schedule.*get_transfer)(member, index);
-        const bool is_write = layout_->hosts_[members[transfer.peer].rank] != host;
-        map.add_transfer(is_write);
-        if (is_write) {
-          load += {1, 0, static_cast<double>(transfer.size),
-                   static_cast<double>(count_packets(transfer.size, mtu_))};
-          if (peers.empty() || peers.back() != transfer.peer) {
-            peers.push_back(transfer.peer);
-          }
-        }
-      }
-      std::ranges::sort(peers);
-      load.connection_count = std::ranges::unique(peers).begin() - peers.begin();
-      return load;
-    };
+  while (summaries.size() < graph_->get_members(binding.communicator).size()) {
+    const graph::Binding member{binding.communicator, static_cast<std::uint32_t>(summaries.size())};
     WriteMaps maps;
-    const std::array loads{
-        add_transfers(schedule.count_sends(member), &CollectiveSchedule::get_send, maps.sends),
-        add_transfers(schedule.count_receives(member), &CollectiveSchedule::get_receive,
-                      maps.receives)};
+    const std::array loads{add_transfers(collective, member, EdgeDirection::kOutgoing, maps.sends),
+                           add_transfers(collective, member, EdgeDirection::kIncoming, maps.receives)};
     transfer_count += maps.receives.get_transfer_count();
     summaries.push_back({&*layout_->write_maps_.insert(std::move(maps)).first, loads});
   }

@@ -3,7 +3,6 @@
 #include <array>
 #include <cstdint>
 #include <map>
-#include <tuple>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -44,6 +43,8 @@ class GraphLayoutBuilder {
 
   void classify_communicators();
   ProgramSummary summarize_program(const graph::Program& program);
+  // Appends the transfers of the member of `binding` to `map`, and returns their load.
+  TrafficLoad add_transfers(const Collective& collective, graph::Binding binding, EdgeDirection direction, WriteMap& map) const;
   const MemberSummary& summarize_member(const NodeClass& node_class, graph::Binding binding);
   void add_rank(graph::Rank rank, const ProgramSummary& summary);
   // `maps`: by node class.
@@ -54,7 +55,9 @@ class GraphLayoutBuilder {
   GraphLayout* layout_;
   const graph::Graph* graph_;
   std::uint32_t mtu_;
-  std::vector<std::uint32_t> host_pattern_ids_;  // By communicator.
+  // These two are by communicator.
+  std::vector<std::uint32_t> host_pattern_ids_;
+  std::vector<std::uint32_t> host_counts_;
   std::map<Collective, std::uint32_t> collective_ids_;
   // By collective id and host pattern id, then by member.
   std::unordered_map<std::uint64_t, std::vector<MemberSummary>> member_summaries_;

@@ -11,17 +11,17 @@ namespace spray::workload {
 // transfers stay inside the host.
 class WriteMap {
  public:
-  // Call for each transfer, in index order.
-  void add_transfer(bool is_write) {
+  // Appends `count` transfers.
+  void add_transfers(std::uint32_t count, bool is_write) {
     if (is_write) {
       const std::uint32_t skipped_count = transfer_count_ - write_count_;
       if (runs_.empty() ||
           runs_.back().first_transfer - runs_.back().first_write != skipped_count) {
         runs_.push_back({transfer_count_, write_count_});
       }
-      ++write_count_;
+      write_count_ += count;
     }
-    ++transfer_count_;
+    transfer_count_ += count;
   }
 
   [[nodiscard]] std::uint32_t get_transfer_count() const { return transfer_count_; }
