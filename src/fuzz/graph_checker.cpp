@@ -78,7 +78,11 @@ class RankChecker {
                        std::clamp(other.start, ready_time, times.start);
       }
     }
-    require(times.start - ready_time == stream_wait, "a node started late");
+    require(times.start - ready_time == stream_wait ||
+                (times.start == kNever && record_->crash_time != kNever),
+            "a node started late");
+    require(times.end == kNever || times.end <= record_->crash_time,
+            "a node ended after its rank's crash");
   }
 
   void check_end() const {

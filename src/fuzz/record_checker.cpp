@@ -25,8 +25,12 @@ class RecordChecker {
   // Throws RunError on a violation.
   void check_rows(const std::vector<WriteRow>& rows) const {
     check_completeness(rows);
-    const bool has_error = std::ranges::any_of(
-        rows, [](const WriteRow& row) { return !row.is_ok() && row.status != "cancelled"; });
+    // A crash also ends a rank of a graph that has no write in flight.
+    const bool has_error =
+        (scenario_->has_graph_pattern() &&
+         std::ranges::count(scenario_->faults, FaultKind::kCrash, &Fault::kind) != 0) ||
+        std::ranges::any_of(
+            rows, [](const WriteRow& row) { return !row.is_ok() && row.status != "cancelled"; });
     std::map<std::uint64_t, std::vector<const WriteRow*>> connections;
     for (const WriteRow& row : rows) {
       if (row.status == "cancelled") {

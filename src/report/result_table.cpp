@@ -19,8 +19,8 @@ constexpr std::size_t kMaxRowCount = 6;
 
 std::string format_steps(const std::vector<StepResult>& steps, bool has_jobs) {
   constexpr std::string_view kRow = "{:>5}  {:>13}  {:>13}  {:>8}  {}\n";
-  std::string text =
-      fmt::format(kRow, "step", has_jobs ? "time" : "slowest write", "ideal", "slowdown", "ideal set by");
+  std::string text = fmt::format(kRow, "step", has_jobs ? "time" : "slowest write", "ideal",
+                                 "slowdown", "ideal set by");
   for (const std::uint32_t index : select_largest_indices(
            steps.size(), kMaxRowCount,
            [&](std::uint32_t step) { return steps[step].get_duration().count(); })) {

@@ -181,6 +181,13 @@ class JobTest(GraphTestCase):
         self.assertGreater(summary["writes"]["errors"]["cancelled"], 0)
         self.assertRegex(self.table, r"2 of 10 +failed")
 
+    def test_a_crash_during_compute_fails_the_job(self) -> None:
+        fault = "[[fault]]\ntarget = 'host'\nhost = 2\nkind = 'crash'\n"
+        summary = self.run_jobs(tables=f"{fault}at = '400us'\nduration = '1us'", expected_status=1)
+        failed_counts = [block["graph"]["iteration_ns"]["failed"] for block in summary["traffic"]]
+        self.assertEqual(failed_counts, [9, 0])
+        self.assertEqual(summary["faults"][0]["failed_steps"], 1)
+
     def test_a_pause_is_charged_on_the_critical_path(self) -> None:
         fault = "[[fault]]\ntarget = 'host'\nhost = 2\nkind = 'pause'\n"
         fault += "at = '100us'\nduration = '1ms'"

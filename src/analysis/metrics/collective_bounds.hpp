@@ -51,7 +51,8 @@ class CollectiveBounds {
     EndTimes durations;
   };
 
-  // Bounds send `index` of `member` if all the receives that it waits for have their bounds, and returns whether they have.
+  // Bounds send `index` of `member` if all the receives that it waits for have their bounds, and
+  // returns whether they have.
   bool try_bound_send(std::uint32_t member, std::uint32_t index);
   void add_port_bounds(std::uint32_t member);
 

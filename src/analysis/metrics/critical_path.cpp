@@ -37,7 +37,8 @@ class PathTracer final : private GraphPathVisitor {
         index_(topology, plan, chunk) {
     for (const LeafRows& rows : chunk.rows) {
       for (const RankRecord& record : rows.ranks) {
-        graph_paths_.try_emplace(record.traffic_block, plan, index_, chunk.step, record.traffic_block)
+        graph_paths_
+            .try_emplace(record.traffic_block, plan, index_, chunk.step, record.traffic_block)
             .first->second.add_record(record);
       }
     }

@@ -100,9 +100,8 @@ class GraphPropagator {
     const Picoseconds start = get_start(instance);
     switch (operation.kind) {
       case NodeKind::kCompute:
-        end_node(
-            instance,
-            {start, add_duration(start, layout_->compute_duration(instance.rank, operation))});
+        end_node(instance,
+                 {start, add_duration(start, layout_->compute_duration(instance.rank, operation))});
         break;
       case NodeKind::kSend:
         start_send(layout_->get_part(instance));

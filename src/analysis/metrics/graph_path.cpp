@@ -10,7 +10,8 @@ using workload::EdgeDirection;
 using workload::NodeInstance;
 using workload::NodePart;
 
-GraphPath::GraphPath(const workload::TrafficPlan& plan, const ChainIndex& index, std::uint32_t step, std::uint32_t traffic_block)
+GraphPath::GraphPath(const workload::TrafficPlan& plan, const ChainIndex& index, std::uint32_t step,
+                     std::uint32_t traffic_block)
     : plan_(&plan),
       index_(&index),
       layout_(plan.find_graph_layout(traffic_block)),

@@ -183,6 +183,16 @@ void LeafRecorder::record_rank(RankRecord record) {
       }
     }
   }
+  if (record.crash_time != kNever) {
+    const std::uint32_t host = context_.plan->get_members(record.traffic_block)[record.rank] /
+                               context_.scenario->fabric.nics_per_host;
+    for (const Fault* fault : select_faults(context_.scenario->faults, record.crash_time,
+                                            record.crash_time + Picoseconds{1})) {
+      if (fault->kind == FaultKind::kCrash && fault->host == host) {
+        ++chunk_.totals.faults[fault_selector_.get_index(*fault)].failed_writes;
+      }
+    }
+  }
   if (context_.plan->records_nodes()) {
     ranks_.push_back(std::move(record));
   }

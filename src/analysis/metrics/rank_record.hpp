@@ -32,6 +32,7 @@ struct RankRecord {
   std::uint32_t traffic_block = 0;
   std::uint32_t rank = 0;
   std::uint64_t intra_host_size = 0;      // The bytes that it sent inside its host.
+  Picoseconds crash_time = kNever;        // When a crash of its host ended it.
   std::vector<RankIteration> iterations;  // Those that it started.
   // These two are empty unless TrafficPlan::records_nodes().
   std::vector<NodeTimes> nodes;                          // By iteration, then by node.
@@ -39,7 +40,8 @@ struct RankRecord {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(traffic_block, rank, intra_host_size, iterations, nodes, intra_host_deliveries);
+    archive(traffic_block, rank, intra_host_size, crash_time, iterations, nodes,
+            intra_host_deliveries);
   }
 };
 

@@ -92,6 +92,20 @@ void GraphExecutor::schedule_start(std::uint32_t traffic_block, Picoseconds read
   }
 }
 
+void GraphExecutor::handle_crash(Picoseconds now) {
+  for (Rank& rank : ranks_) {
+    const Segment& segment = *rank.segment;
+    if (rank.is_open && !rank.record.iterations.empty() &&
+        rank.released_write_count != segment.outgoing_end - segment.outgoing_begin &&
+        leaf_->environment->plan.get_config(segment.traffic_block).pattern ==
+            TrafficPattern::kGraph) {
+      rank.is_open = false;
+      --leaf_->progress.blocked_count;
+      rank.record.crash_time = now;
+    }
+  }
+}
+
 void GraphExecutor::cancel_ranks() {
   SPRAY_CHECK(events_.empty());
   for (Rank& rank : ranks_) {
@@ -148,6 +162,9 @@ void GraphExecutor::handle_event(const Event& event, Picoseconds now) {
   --leaf_->progress.open_count;
   leaf_->progress.last_completion_time = std::max(leaf_->progress.last_completion_time, now);
   Rank& rank = ranks_[event.rank_index];
+  if (!rank.is_open) {
+    return;
+  }
   const auto index = static_cast<std::uint32_t>(event.index);
   switch (event.kind) {
     case EventKind::kStart:
@@ -174,11 +191,13 @@ bool GraphExecutor::handle_success(std::uint32_t outgoing_index, Picoseconds now
   if (rank == ranks_.end() || outgoing_index < rank->segment->outgoing_begin) {
     return false;
   }
-  count_finished_transfer(*rank, rank->layout
-                                     ->find_write(rank->segment->member, EdgeDirection::kOutgoing,
-                                                  outgoing_index - rank->segment->outgoing_begin)
-                                     .part.instance.node);
-  advance_rank(*rank, now);
+  if (rank->is_open) {
+    count_finished_transfer(*rank, rank->layout
+                                       ->find_write(rank->segment->member, EdgeDirection::kOutgoing,
+                                                    outgoing_index - rank->segment->outgoing_begin)
+                                       .part.instance.node);
+    advance_rank(*rank, now);
+  }
   return true;
 }
 
@@ -364,6 +383,7 @@ void GraphExecutor::try_start_send(Rank& rank, const NodePart& part, std::uint32
   if (rank.layout->is_intra_host(part.instance.rank, part.members[send.peer].rank)) {
     send_inside_host(rank, part, send, now);
   } else {
+    ++rank.released_write_count;
     results_.released_writes.push_back(rank.segment->outgoing_begin +
                                        part.position.get_outgoing_index(index));
   }

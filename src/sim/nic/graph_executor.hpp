@@ -31,6 +31,9 @@ class GraphExecutor {
   void start_step();
   // `ready_time`: when the predecessors of the block ended on this NIC.
   void schedule_start(std::uint32_t traffic_block, Picoseconds ready_time);
+  // A crash of the host ends each running rank of a job that has a write left to release. That
+  // write is cancelled, so the step fails.
+  void handle_crash(Picoseconds now);
   // Abandons the ranks that have not ended. Requires that no event is pending.
   void cancel_ranks();
 
@@ -98,8 +101,10 @@ class GraphExecutor {
     const workload::TrafficPlan::Segment* segment;
     const workload::GraphLayout* layout;
     const graph::Program* program;
-    bool is_open = false;  // The step posts its block, and it has neither ended nor been cancelled.
+    bool is_open =
+        false;  // The step posts its block, and it has not ended, crashed or been cancelled.
     std::uint32_t unfinished_node_count = 0;  // In the current iteration.
+    std::uint32_t released_write_count = 0;
     std::uint32_t running_compute_count = 0;
     std::uint32_t running_communication_count = 0;
     Picoseconds accounted_time{0};  // The current iteration's record covers the time before it.
@@ -118,8 +123,9 @@ class GraphExecutor {
 
     template <typename Archive>
     void visit_state(Archive& archive) {
-      archive(is_open, unfinished_node_count, running_compute_count, running_communication_count,
-              accounted_time, intra_host_idle_time, nodes, streams, delivered_bits, record);
+      archive(is_open, unfinished_node_count, released_write_count, running_compute_count,
+              running_communication_count, accounted_time, intra_host_idle_time, nodes, streams,
+              delivered_bits, record);
     }
   };
 

@@ -394,6 +394,9 @@ void SendLedger::activate_trigger(std::uint32_t traffic_block, std::uint32_t tri
 }
 
 void SendLedger::fail_posted_writes(Picoseconds now) {
+  if (graphs_ != nullptr) {
+    graphs_->handle_crash(now);
+  }
   for (std::uint32_t index = 0; index < post_times_.size(); ++index) {
     if (states_[index] == WriteState::kPosted) {
       complete_write(get_write(index), WriteOutcome::kHostCrashed, now);

@@ -68,7 +68,7 @@ class SendLedger {
   // can only move the write to an earlier time.
   void release_write(std::uint32_t outgoing_index, Picoseconds time);
 
-  // Ends every posted write as kHostCrashed.
+  // Ends every posted write as kHostCrashed, and the running ranks of graphs.
   void fail_posted_writes(Picoseconds now);
   void cancel_blocked_writes();
 

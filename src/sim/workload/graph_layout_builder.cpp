@@ -72,12 +72,13 @@ TrafficLoad GraphLayoutBuilder::add_transfers(const Collective& collective, grap
                                               EdgeDirection direction, WriteMap& map) const {
   const std::span<const graph::Member> members = graph_->get_members(binding.communicator);
   const std::uint32_t host_size = layout_->members_per_host_[binding.communicator];
-  const CollectiveSchedule schedule(collective, static_cast<std::uint32_t>(members.size()), host_size);
+  const CollectiveSchedule schedule(collective, static_cast<std::uint32_t>(members.size()),
+                                    host_size);
   const bool is_outgoing = direction == EdgeDirection::kOutgoing;
   const std::uint32_t count =
       is_outgoing ? schedule.count_sends(binding.member) : schedule.count_receives(binding.member);
-  // The transfers between hosts of these two grow with the group. They differ by at most a byte, and
-  // all are writes or none is, so the first stands for all.
+  // The transfers between hosts of these two grow with the group. They differ by at most a byte,
+  // and all are writes or none is, so the first stands for all.
   const bool is_exchange = collective.kind == CollectiveKind::kAllToAll &&
                            host_counts_[binding.communicator] * host_size == members.size();
   const std::uint32_t first_uniform =
@@ -112,8 +113,9 @@ const GraphLayoutBuilder::MemberSummary& GraphLayoutBuilder::summarize_member(
   while (summaries.size() < graph_->get_members(binding.communicator).size()) {
     const graph::Binding member{binding.communicator, static_cast<std::uint32_t>(summaries.size())};
     WriteMaps maps;
-    const std::array loads{add_transfers(collective, member, EdgeDirection::kOutgoing, maps.sends),
-                           add_transfers(collective, member, EdgeDirection::kIncoming, maps.receives)};
+    const std::array loads{
+        add_transfers(collective, member, EdgeDirection::kOutgoing, maps.sends),
+        add_transfers(collective, member, EdgeDirection::kIncoming, maps.receives)};
     transfer_count += maps.receives.get_transfer_count();
     summaries.push_back({&*layout_->write_maps_.insert(std::move(maps)).first, loads});
   }

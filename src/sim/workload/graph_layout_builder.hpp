@@ -44,7 +44,8 @@ class GraphLayoutBuilder {
   void classify_communicators();
   ProgramSummary summarize_program(const graph::Program& program);
   // Appends the transfers of the member of `binding` to `map`, and returns their load.
-  TrafficLoad add_transfers(const Collective& collective, graph::Binding binding, EdgeDirection direction, WriteMap& map) const;
+  TrafficLoad add_transfers(const Collective& collective, graph::Binding binding,
+                            EdgeDirection direction, WriteMap& map) const;
   const MemberSummary& summarize_member(const NodeClass& node_class, graph::Binding binding);
   void add_rank(graph::Rank rank, const ProgramSummary& summary);
   // `maps`: by node class.
