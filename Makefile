@@ -2,29 +2,35 @@
 PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
 PYTHON ?= python3
+# `make PGO=0` omits the training run of profile-guided optimization.
+PGO ?= 1
 
 CONFIGURE := cmake --preset release --log-level=WARNING >/dev/null
+CONFIGURE_OPTIMIZED := profile=$(if $(filter 1,$(PGO)),$$(scripts/train-profile $(JOBS))) && \
+	$(CONFIGURE) -DSPRAY_PROFILE_INPUT="$$profile"
 BUILD := cmake --build --preset release --parallel $(JOBS)
 
-.PHONY: build pgo demo test lint bench compare install package torch test-torch clean configure \
-	configure-torch
+.PHONY: build pgo demo test lint bench compare install package torch test-torch clean configure-torch
 .NOTPARALLEL:
 
-build: configure
+build:
+	@scripts/install-dependencies build
+	$(CONFIGURE_OPTIMIZED)
 	$(BUILD) --target products examples/all
 
-pgo:
-	@scripts/install-dependencies build
-	scripts/build-with-profile $(JOBS)
+# An earlier name of `build`.
+pgo: build
 
-demo: configure
+demo:
+	@scripts/install-dependencies build
+	$(CONFIGURE)
 	$(BUILD) --target spray-demo
 	build/bin/spray-demo
 
 # CMake leaves out the tests whose packages it does not find, so they are installed first.
 test:
 	@scripts/install-dependencies build test
-	$(CONFIGURE)
+	$(CONFIGURE_OPTIMIZED)
 	$(BUILD)
 	ctest --preset release --parallel $(JOBS)
 
@@ -45,7 +51,7 @@ install: build
 # Debian's libfabric looks for providers in the multiarch library directory.
 package:
 	@scripts/install-dependencies build package
-	$(CONFIGURE) -DCMAKE_INSTALL_LIBDIR=lib/$$(dpkg-architecture -qDEB_HOST_MULTIARCH)
+	$(CONFIGURE_OPTIMIZED) -DCMAKE_INSTALL_LIBDIR=lib/$$(dpkg-architecture -qDEB_HOST_MULTIARCH)
 	$(BUILD) --target products
 	cpack --config build/CPackConfig.cmake -B build
 
@@ -58,11 +64,7 @@ test-torch: configure-torch
 	ctest --test-dir build-torch/tests/torch --output-on-failure --parallel $(JOBS)
 
 clean:
-	rm -rf build build-asan build-tsan build-lint build-pgo build-baseline build-torch
-
-configure:
-	@scripts/install-dependencies build
-	$(CONFIGURE)
+	rm -rf build build-asan build-tsan build-lint build-baseline build-torch
 
 configure-torch:
 	@scripts/install-dependencies build test

@@ -2,6 +2,8 @@ option(SPRAY_BUILD_TESTS "Build the tests" ON)
 option(SPRAY_WARNINGS_AS_ERRORS "Treat compiler warnings as errors" OFF)
 option(SPRAY_LINK_TIME_OPTIMIZATION "Optimize across the libraries of the simulator" OFF)
 option(SPRAY_UNITY_BUILD "Compile each component as one file, which halves the build time" ON)
+set(SPRAY_PROFILE_OUTPUT "" CACHE PATH "Instrument the packet path, which writes its profile here")
+set(SPRAY_PROFILE_INPUT "" CACHE PATH "Optimize the packet path with the profile in this directory")
 set(SPRAY_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
 set(CMAKE_CXX_STANDARD 20)

@@ -73,3 +73,20 @@ function(spray_add_sequential_test name)
     spray_add_test(${name} ${ARGN})
   endif()
 endfunction()
+
+# For a target that every packet passes through. See scripts/train-profile.
+function(spray_optimize_with_profile target)
+  # A profile is named after its object file, relative to the build directory.
+  set(prefix_option -fprofile-prefix-path=${PROJECT_BINARY_DIR})
+  if(SPRAY_PROFILE_OUTPUT)
+    target_compile_options(${target} PRIVATE -fprofile-generate=${SPRAY_PROFILE_OUTPUT}
+                                             ${prefix_option})
+    target_link_options(${target} INTERFACE -fprofile-generate)
+  elseif(SPRAY_PROFILE_INPUT)
+    # Partial training keeps code that did not run, such as other instruction sets, optimized for
+    # speed. A function that has changed since the training is compiled without a profile.
+    target_compile_options(
+      ${target} PRIVATE -fprofile-use=${SPRAY_PROFILE_INPUT} ${prefix_option}
+                        -fprofile-partial-training -Wno-missing-profile -Wno-coverage-mismatch)
+  endif()
+endfunction()

@@ -6,7 +6,7 @@ from pathlib import Path
 
 
 def build_baseline(root_directory: Path, revision: str) -> Path:
-    """Returns the release build of `revision`, which is kept in build-baseline/."""
+    """Returns the default build of `revision`, which is kept in build-baseline/."""
     git = ["git", "-C", str(root_directory)]
     process = subprocess.run(
         [*git, "rev-parse", "--verify", "--quiet", f"{revision}^{{commit}}"],
@@ -22,6 +22,5 @@ def build_baseline(root_directory: Path, revision: str) -> Path:
         directory.mkdir(parents=True, exist_ok=True)
         archive = subprocess.check_output([*git, "archive", commit])
         subprocess.run(["tar", "-x"], input=archive, cwd=directory, check=True)
-        for options in (["--preset=release"], ["--build", "--preset=release", "--target=spray"]):
-            subprocess.run(["cmake", *options], cwd=directory, stdout=sys.stderr, check=True)
+        subprocess.run(["make", "build"], cwd=directory, stdout=sys.stderr, check=True)
     return program

@@ -1,2 +1,5 @@
 spray_add_library(analysis spray_fabric spray_workload)
 spray_add_source_directories(spray_analysis metrics suspects verdicts)
+if(SPRAY_PROFILE_OUTPUT)
+  spray_optimize_for_build_time(spray_analysis)
+endif()

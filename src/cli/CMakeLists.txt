@@ -23,3 +23,4 @@ target_compile_options(spray PRIVATE $<$<CONFIG:Release>:-O1>)
 target_compile_definitions(spray PRIVATE SPRAY_VERSION="${PROJECT_VERSION}")
 
 add_subdirectory(demo)
+add_subdirectory(training)

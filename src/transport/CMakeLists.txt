@@ -8,3 +8,4 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
     checksum_avx512.cpp PROPERTIES COMPILE_OPTIONS
     "-mavx512f;-Wno-uninitialized;$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>")
 endif()
+spray_optimize_with_profile(spray_transport)

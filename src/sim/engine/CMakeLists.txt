@@ -1,1 +1,2 @@
 spray_add_library(engine spray_fabric spray_nic spray_analysis Threads::Threads)
+spray_optimize_with_profile(spray_engine)

@@ -1,1 +1,2 @@
 spray_add_library(fabric spray_base)
+spray_optimize_with_profile(spray_fabric)

@@ -1,1 +1,2 @@
 spray_add_library(nic spray_workload spray_analysis)
+spray_optimize_with_profile(spray_nic)
