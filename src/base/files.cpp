@@ -164,7 +164,11 @@ void File::sync_to_disk() const {
 }
 
 void File::drop_cached_pages() const {
-  sync_to_disk();
+  // The wait consumes a write error, which a later fsync would then not report.
+  call_checked("write", path_, [&] {
+    const int result = sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE);
+    return result == 0 || errno == ENOSYS || errno == ESPIPE ? 0 : -1;
+  });
   posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);  // Advice: a failure only costs memory.
 }
 

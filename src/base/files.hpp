@@ -35,7 +35,8 @@ class File {
   void write_text(std::string_view text) const;
   void truncate_to(std::uint64_t size) const;
   void sync_to_disk() const;
-  // Writes the file to disk, and frees its pages in the page cache.
+  // Starts the writeback of the file's dirty pages, and frees those of the previous call once they
+  // are written. It makes nothing durable.
   void drop_cached_pages() const;
 
   // Takes an exclusive lock until destruction. Returns false if another File holds it.

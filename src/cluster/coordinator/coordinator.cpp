@@ -196,7 +196,7 @@ class Coordinator {
       const std::uint64_t size =
           std::min({driver_->get_planner().sum_leaf_memory_sizes() / kLeafBytesPerResultByte,
                     kMaxResultSize, get_available_memory_size() / 4});
-      prefault_thread_ = std::jthread(std::bind_front(prefault_heap, size));
+      prefault_thread_ = std::jthread(std::bind_front(prefault_heap, size, /*thread_count=*/1));
     }
   }
 

@@ -18,7 +18,7 @@ constexpr std::uint64_t kFreeMemoryPerBuffer = 4;
 
 // The leaves, their snapshots and the message log.
 constexpr std::uint64_t kPrefaultPerLeafByte = 4;
-constexpr std::uint64_t kMaxPrefaultSize = std::uint64_t{480} << 20;
+constexpr std::uint64_t kMaxPrefaultSizePerThread = std::uint64_t{480} << 20;
 
 // For one rank between two checkpoints. Further failures end the epoch.
 constexpr std::uint32_t kMaxReplayCount = 3;
@@ -69,7 +69,7 @@ void ReplicaSet::start_epoch() {
         rank_demands_[replica != nullptr && plan_.routing.is_owner(replica->rank) ? replica->rank
                                                                                   : 0];
     plan_.members[member].prefault_size =
-        std::min({kPrefaultPerLeafByte * demand.memory_size, kMaxPrefaultSize,
+        std::min({kPrefaultPerLeafByte * demand.memory_size, kMaxPrefaultSizePerThread * capacities_[member].thread_count,
                   capacities_[member].memory_size / 2});
   }
 

@@ -25,7 +25,7 @@ void CheckpointWriter::save_leaves(engine::Partition& partition,
         encode_image([&](ArchiveWriter& archive) { partition.save_leaf(leaves[index], archive); });
   });
   report_.pause_seconds = Seconds(Clock::now() - start_time_).count();
-  start_storing();
+  start_storing(thread_count);
 }
 
 void CheckpointWriter::copy_leaves(engine::Partition& partition,
@@ -45,22 +45,27 @@ bool CheckpointWriter::compress_slice() {
     leaf_images_.push_back(std::move(image));
     snapshots_.pop_front();
     if (snapshots_.empty()) {
-      start_storing();
+      start_storing(/*thread_count=*/1);
     }
   }
   return true;
 }
 
-void CheckpointWriter::start_storing() {
-  storing_thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    for (std::size_t index = 0; index < leaves_.size() && !stop_token.stop_requested(); ++index) {
+void CheckpointWriter::start_storing(std::uint32_t thread_count) {
+  // One image is in the network while another is written.
+  static constexpr std::uint32_t kMaxTransferCount = 3;
+  storing_thread_ = std::jthread([this, thread_count](const std::stop_token& stop_token) {
+    report_.images.resize(leaves_.size());
+    run_in_parallel(leaves_.size(), std::min(thread_count, kMaxTransferCount), [&](std::size_t index) {
+      if (stop_token.stop_requested()) {
+        return;
+      }
       const ImageId id{plan_.run_id, report_.checkpoint.sequence,
                        compute_checksum(leaf_images_[index])};
-      report_.images.push_back(
-          {leaves_[index], id.checksum,
+      report_.images[index] = {leaves_[index], id.checksum,
            images_.replicate_image(plan_, member_, {id, std::move(leaf_images_[index])},
-                                   stop_token)});
-    }
+                                   stop_token)};
+    });
     if (!stop_token.stop_requested()) {
       send_report_(report_);
     }

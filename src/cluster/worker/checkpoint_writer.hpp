@@ -31,7 +31,7 @@ class CheckpointWriter {
   bool compress_slice();
 
  private:
-  void start_storing();
+  void start_storing(std::uint32_t thread_count);
 
   const Plan& plan_;
   std::uint32_t member_;

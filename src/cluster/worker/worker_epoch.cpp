@@ -40,7 +40,7 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
   };
   start_mesh();
   if (!context_->plan->routing.is_owner(replica->rank)) {
-    background_thread_ = std::jthread(std::bind_front(prefault_heap, prefault_size_));
+    background_thread_ = std::jthread(std::bind_front(prefault_heap, prefault_size_, /*thread_count=*/1));
     return;
   }
   start_watchdog();
@@ -97,7 +97,7 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, std::unique_ptr<Owne
     const Plan& plan = *context_->plan;
     if (!plan.keeps_any_leaf(context_->replica.rank)) {
       state.reset();
-      prefault_heap(prefault_size_, stop_token);
+      prefault_heap(prefault_size_, services_.thread_count, stop_token);
       state = std::make_unique<OwnerState>(scenario, plan);
     } else if (!state || !state->continue_in_epoch(plan, context_->replica.rank)) {
       send_report(ReplayFailed{"its leaves or their log are not in its memory"});
@@ -117,7 +117,7 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, std::unique_ptr<Owne
 void WorkerEpoch::probe_machine(const std::stop_token& stop_token) const {
   constexpr Milliseconds kProbeDuration{100};
   constexpr Milliseconds kProbeInterval{400};
-  prefault_heap(prefault_size_, stop_token);
+  prefault_heap(prefault_size_, /*thread_count=*/1, stop_token);
   do {
     services_.steal_meter.run_probe(kProbeDuration);
   } while (sleep_unless_stopped(stop_token, kProbeInterval));
