@@ -93,3 +93,12 @@ The main job with 2,048 hosts and default options on a quiet machine of 32 cores
 
 The target of 1.15 is missed. Besides those 12%, checkpoints take 3%, which one process does not have, and an owner waits for 6 to 7%: its threads cannot take another worker's leaves.
 Sharing the outboxes through memory would remove most of the 12%, and is the next step.
+
+## Questions for eight machines, again
+
+Local workers have neither a tunnel nor a host that withholds cores. A trace of every round on eight machines with 16 full-size leaves each should show:
+
+1. How much of the slowest owner's excess is the first touch of memory, and does one prefaulted heap remove it?
+2. Which part of a checkpoint slows the rounds, and what do the leaves' logs cost in prefaulted memory?
+3. Do spinning engine threads delay the exchange? The variants alternate every four rounds, so that the hosts' drift cancels.
+4. What does a catch-up round cost?

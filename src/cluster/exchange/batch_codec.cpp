@@ -11,9 +11,10 @@ namespace {
 using fabric::Packet;
 using transport::Stripe;
 
-constexpr std::size_t kMaxBatchHeaderSize = 48;
+constexpr std::size_t kMaxBatchHeaderSize = 96;
 constexpr unsigned kLeafOrder = 9;
 constexpr unsigned kCountOrder = 4;
+constexpr unsigned kOffsetOrder = 24;
 
 // Writes `elements` as ArchiveWriter writes a vector.
 template <typename Element>
@@ -25,18 +26,26 @@ void append_elements(std::span<Element> elements, ArchiveWriter& archive) {
   }
 }
 
-}  // namespace
+bool is_in_memory(const engine::Batch& batch, ByteSpan memory) {
+  return !batch.stripes.empty() && reinterpret_cast<std::uintptr_t>(batch.stripes.data()) -
+                                           reinterpret_cast<std::uintptr_t>(memory.data()) <
+                                       memory.size();
+}
 
-ByteSpan BatchEncoder::encode_batch(const engine::Model& model, const engine::Batch& batch) {
-  const std::size_t max_size =
-      kMaxBatchHeaderSize + batch.stripes.size() * StripeFormat::kMaxStripeSize +
-      batch.packets.size() * StripeFormat::kMaxPacketSize + 2 * batch.messages.size_bytes();
-  const std::size_t offset = output_.size();
-  const bool has_extras = !batch.attachments.empty() || !batch.loss_notices.empty();
-  BitWriter writer(output_.reserve_tail(max_size));
-  writer.transfer_number(batch.source_leaf, kLeafOrder);
-  writer.transfer_number(batch.stripes.size(), kCountOrder);
-  writer.transfer_flag(has_extras);
+template <typename Element>
+void write_reference(BitWriter& writer, std::span<const Element> elements, ByteSpan memory) {
+  writer.transfer_number((std::as_bytes(elements).data() - memory.data()) / sizeof(Element), kOffsetOrder);
+}
+
+template <typename Element>
+std::span<const Element> read_reference(BitReader& reader, std::uint64_t count, ByteSpan memory) {
+  const std::span elements(reinterpret_cast<const Element*>(memory.data()), memory.size() / sizeof(Element));
+  const std::uint64_t index = reader.transfer_number(0, kOffsetOrder);
+  SPRAY_CHECK(count != 0 && index <= elements.size() && count <= elements.size() - index);
+  return elements.subspan(index, count);
+}
+
+[[gnu::always_inline]] inline void encode_stripes(const engine::Model& model, const engine::Batch& batch, BitWriter& writer) {
   StripeFormat format(model, batch.source_leaf, batch.destination_leaf);
   auto first_packet = batch.packets.begin();
   for (std::uint32_t index = 0; index < batch.stripes.size(); ++index) {
@@ -51,6 +60,29 @@ ByteSpan BatchEncoder::encode_batch(const engine::Model& model, const engine::Ba
     first_packet = end_packet;
   }
   SPRAY_CHECK(first_packet == batch.packets.end());
+}
+
+}  // namespace
+
+ByteSpan BatchEncoder::encode_batch(const engine::Model& model, const engine::Batch& batch, ByteSpan shared_memory) {
+  const bool is_shared = is_in_memory(batch, shared_memory);
+  const std::size_t max_size =
+      kMaxBatchHeaderSize + 2 * batch.messages.size_bytes() + (is_shared ? 0 : batch.stripes.size() * StripeFormat::kMaxStripeSize +
+      batch.packets.size() * StripeFormat::kMaxPacketSize);
+  const std::size_t offset = output_.size();
+  const bool has_extras = !batch.attachments.empty() || !batch.loss_notices.empty();
+  BitWriter writer(output_.reserve_tail(max_size));
+  writer.transfer_number(batch.source_leaf, kLeafOrder);
+  writer.transfer_number(batch.stripes.size(), kCountOrder);
+  writer.transfer_flag(has_extras);
+  writer.transfer_flag(is_shared);
+  if (is_shared) {
+    write_reference(writer, batch.stripes, shared_memory);
+    writer.transfer_number(batch.packets.size(), kCountOrder);
+    write_reference(writer, batch.packets, shared_memory);
+  } else {
+    encode_stripes(model, batch, writer);
+  }
   writer.transfer_rare_number(batch.messages.size(), kCountOrder);
   nic::LeafMessage last_message;
   for (const nic::LeafMessage& message : batch.messages) {
@@ -69,12 +101,16 @@ std::span<const engine::Batch* const> BatchDecoder::decode_batches(
     std::uint32_t destination_leaf, std::span<const ByteSpan> inputs) {
   batches_.assign(inputs.size(), {});
   results_.clear();
+  private_batches_.clear();
   stripes_.clear();
   packets_.clear();
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     batches_[index].destination_leaf = destination_leaf;
     results_.push_back(&decode_batch(inputs[index], batches_[index]));
-    validate_batch(*results_.back());
+    if (!is_in_memory(*results_.back(), shared_memory_)) {
+      validate_batch(*results_.back());
+      private_batches_.push_back(results_.back());
+    }
   }
   // The buffers no longer move.
   std::span<const Stripe> stripes = stripes_;
@@ -82,18 +118,14 @@ std::span<const engine::Batch* const> BatchDecoder::decode_batches(
   const auto take_elements = [](auto& elements, std::size_t count) {
     return std::exchange(elements, elements.subspan(count)).first(count);
   };
-  for (engine::Batch* batch : results_) {
+  for (engine::Batch* batch : private_batches_) {
     batch->stripes = take_elements(stripes, batch->stripes.size());
     batch->packets = take_elements(packets, batch->packets.size());
   }
   return results_;
 }
 
-engine::Batch& BatchDecoder::decode_batch(ByteSpan input, engine::Batch& batch) {
-  BitReader reader(input);
-  batch.source_leaf = static_cast<std::uint32_t>(reader.transfer_number(0, kLeafOrder));
-  const std::uint64_t stripe_count = reader.transfer_number(0, kCountOrder);
-  const bool has_extras = reader.transfer_flag(false);
+[[gnu::always_inline]] inline void BatchDecoder::decode_stripes(BitReader& reader, std::uint64_t stripe_count, engine::Batch& batch) {
   const std::size_t first_packet = packets_.size();
   StripeFormat format(model_, batch.source_leaf, batch.destination_leaf);
   for (std::uint64_t index = 0; index < stripe_count; ++index) {
@@ -110,6 +142,20 @@ engine::Batch& BatchDecoder::decode_batch(ByteSpan input, engine::Batch& batch) 
   }
   batch.stripes = std::span(stripes_).last(stripe_count);
   batch.packets = std::span(packets_).subspan(first_packet);
+}
+
+engine::Batch& BatchDecoder::decode_batch(ByteSpan input, engine::Batch& batch) {
+  BitReader reader(input);
+  batch.source_leaf = static_cast<std::uint32_t>(reader.transfer_number(0, kLeafOrder));
+  const std::uint64_t stripe_count = reader.transfer_number(0, kCountOrder);
+  const bool has_extras = reader.transfer_flag(false);
+  if (reader.transfer_flag(false)) {
+    batch.stripes = read_reference<Stripe>(reader, stripe_count, shared_memory_);
+    const std::uint64_t packet_count = reader.transfer_number(0, kCountOrder);
+    batch.packets = read_reference<Packet>(reader, packet_count, shared_memory_);
+  } else {
+    decode_stripes(reader, stripe_count, batch);
+  }
   const std::uint64_t message_count = reader.transfer_rare_number(0, kCountOrder);
   if (message_count == 0 && !has_extras) [[likely]] {
     SPRAY_CHECK(reader.get_remainder().empty());

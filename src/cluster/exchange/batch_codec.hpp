@@ -12,12 +12,14 @@
 // The packets that cross between workers, as bytes. StripeFormat defines most of them.
 namespace spray::cluster {
 
+class BitReader;
+
 // Holds scratch memory; use one on each thread.
 class BatchEncoder {
  public:
   // Appends to the output, and returns the new bytes. They lack the destination leaf. Requires
-  // packets sorted by stripe.
-  ByteSpan encode_batch(const engine::Model& model, const engine::Batch& batch);
+  // packets sorted by stripe. Stripes and packets in `shared_memory` are encoded as their offsets.
+  ByteSpan encode_batch(const engine::Model& model, const engine::Batch& batch, ByteSpan shared_memory = {});
 
   [[nodiscard]] ByteSpan get_output() const { return output_; }
   void clear_output() { output_.clear(); }
@@ -38,6 +40,9 @@ class BatchDecoder {
                                                        std::span<const ByteSpan> inputs);
   void release_batches() { extended_batches_.clear(); }
 
+  // Has the contents of the encoders' `shared_memory`.
+  void set_shared_memory(ByteSpan memory) { shared_memory_ = memory; }
+
  private:
   // With what few batches have.
   struct ExtendedBatch {
@@ -49,15 +54,18 @@ class BatchDecoder {
 
   // Returns `batch`, or the one that replaces it.
   engine::Batch& decode_batch(ByteSpan input, engine::Batch& batch);
+  void decode_stripes(BitReader& reader, std::uint64_t stripe_count, engine::Batch& batch);
   void validate_header(const transport::PacketHeader& header, const engine::Batch& batch) const;
   void validate_batch(const engine::Batch& batch) const;
 
   const engine::Model& model_;
+  ByteSpan shared_memory_;
   std::vector<engine::Batch> batches_;
   fabric::Buffer<transport::Stripe> stripes_;
   fabric::Buffer<fabric::Packet> packets_;
   std::deque<ExtendedBatch> extended_batches_;
   std::vector<engine::Batch*> results_;
+  std::vector<engine::Batch*> private_batches_;  // The results outside `shared_memory_`.
 };
 
 }  // namespace spray::cluster

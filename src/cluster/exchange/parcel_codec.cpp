@@ -21,13 +21,13 @@ struct EncodedBatch {
 
 }  // namespace
 
-EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches) {
+EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches, ByteSpan shared_memory) {
   thread_local BatchEncoder encoder;
   thread_local std::vector<EncodedBatches::Entry> index;
   encoder.clear_output();
   index.clear();
   for (const engine::Batch& batch : batches) {
-    const std::size_t size = encoder.encode_batch(model, batch).size();
+    const std::size_t size = encoder.encode_batch(model, batch, shared_memory).size();
     SPRAY_CHECK(size <= UINT32_MAX);
     index.push_back({batch.destination_leaf, static_cast<std::uint32_t>(size)});
   }
@@ -112,6 +112,12 @@ std::span<const std::uint32_t> ParcelReader::set_parcels(std::vector<Parcel> par
     }
   }
   return used_leaves_;
+}
+
+void ParcelReader::set_shared_memory(ByteSpan memory) {
+  for (ThreadDecoder& entry : decoders_) {
+    entry.decoder.set_shared_memory(memory);
+  }
 }
 
 std::span<const engine::Batch* const> ParcelReader::take_batches(std::uint32_t leaf,

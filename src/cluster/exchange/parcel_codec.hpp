@@ -26,7 +26,7 @@ struct EncodedBatches {
 };
 
 // The result is valid until the next call on this thread.
-EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches);
+EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches, ByteSpan shared_memory = {});
 
 // Collects one owner's outbound batches by rank.
 class ParcelWriter {
@@ -65,6 +65,9 @@ class ParcelReader {
   // Replaces the parcels, all of whose batches must have been taken. Returns the leaves that have
   // batches. Throws RunError if an index is malformed.
   std::span<const std::uint32_t> set_parcels(std::vector<Parcel> parcels);
+
+  // See BatchDecoder.
+  void set_shared_memory(ByteSpan memory);
 
   // An engine::InboundLoader. Throws RunError if a batch is malformed.
   std::span<const engine::Batch* const> take_batches(std::uint32_t leaf, std::uint32_t thread);

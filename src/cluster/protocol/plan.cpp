@@ -54,6 +54,11 @@ std::vector<std::uint32_t> list_other_zone_members(const Plan& plan, std::uint32
 
 }  // namespace
 
+bool Plan::has_one_machine() const {
+  return std::ranges::adjacent_find(members, std::not_equal_to{}, &PlanMember::machine_id) ==
+         members.end();
+}
+
 bool Plan::keeps_any_leaf(std::uint32_t rank) const {
   SPRAY_CHECK(kept_leaves.empty() || kept_leaves.size() == leaf_owners.size());
   for (std::uint32_t leaf = 0; leaf < kept_leaves.size(); ++leaf) {

@@ -133,6 +133,9 @@ struct Plan {
   }
   [[nodiscard]] bool keeps_any_leaf(std::uint32_t rank) const;
 
+  // Whether all members share a machine.
+  [[nodiscard]] bool has_one_machine() const;
+
   [[nodiscard]] ImageId get_image_id(std::uint32_t leaf) const {
     return checkpoint.make_image_id(checkpoint.image_checksums[leaf]);
   }

@@ -28,11 +28,12 @@ struct RoundSummary {
   std::uint64_t min_history_checksum = UINT64_MAX;
   std::uint64_t max_history_checksum = 0;
   std::uint64_t live_round = 0;  // The highest OwnerState::next_round.
+  SharingSummary sharing;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(status, clients, directives, emitted_count, min_history_checksum, max_history_checksum,
-            live_round);
+            live_round, sharing);
   }
 };
 
@@ -44,6 +45,13 @@ std::vector<std::uint32_t> list_restored_leaves(const Plan& plan, std::uint32_t 
     }
   }
   return leaves;
+}
+
+bool can_share_outboxes(const Plan& plan) {
+  constexpr std::uint32_t kMaxOwnerCount = 256;  // Each owner maps every other's region.
+  return plan.routing.owner_count > 1 && plan.routing.owner_count <= kMaxOwnerCount &&
+         !plan.recovers_locally && !plan.logs_leaves && plan.continued_epoch == 0 &&
+         plan.has_one_machine();
 }
 
 std::uint64_t sum_parcel_sizes(const std::vector<Parcel>& parcels) {
@@ -65,6 +73,7 @@ Bytes merge_round_summaries(const std::vector<Bytes>& summaries) {
     deserialize_values(bytes, summary);
     merged.status.merge(summary.status);
     merged.clients.merge(summary.clients);
+    merged.sharing.merge(summary.sharing);
     std::ranges::move(summary.directives, std::back_inserter(merged.directives));
     merged.emitted_count += summary.emitted_count;
     merged.min_history_checksum =
@@ -94,6 +103,14 @@ OwnerLoop::OwnerLoop(OwnerState& state, OwnerContext& context, ImageService& ima
       live_round_(plan_.continued_epoch == 0 ? 0 : UINT64_MAX),
       is_replaying_(plan_.revision != 0) {
   plan_.validate_shape(model_.topology.get_leaf_count());
+  if (can_share_outboxes(plan_)) {
+    // A leaf's estimate includes its outboxes.
+    std::vector<std::uint64_t> sizes(plan_.routing.owner_count);
+    for (std::uint32_t leaf = 0; leaf < plan_.leaf_owners.size(); ++leaf) {
+      sizes[plan_.leaf_owners[leaf]] += engine::estimate_leaf_memory_size(model_, leaf);
+    }
+    shared_outboxes_.emplace(sizes, context_.replica.rank);
+  }
   create_partition({});
 }
 
@@ -234,6 +251,9 @@ OwnerLoop::RoundOutcome OwnerLoop::run_round(const engine::RoundCommand& command
   if (attached_nics_) {
     summary.clients = attached_nics_->summarize_round();
   }
+  if (shared_outboxes_) {
+    summary.sharing = shared_outboxes_->summarize_round();
+  }
   std::optional<std::vector<Bytes>> directives = issue_directives();
   if (!directives || stop_token_.stop_requested()) {
     return RoundOutcome::kStopped;
@@ -257,6 +277,7 @@ OwnerLoop::RoundOutcome OwnerLoop::run_round(const engine::RoundCommand& command
   }
   progress_.history_checksum = compute_checksum(result->summary);
   live_round_ = summary.live_round;
+  update_sharing(summary.sharing);
   for (const std::uint32_t leaf : parcel_reader_.set_parcels(std::move(result->parcels))) {
     if (!state_.kept_leaves.contains(leaf)) {
       partition_->expect_inbound(leaf);
@@ -286,6 +307,19 @@ OwnerLoop::RoundOutcome OwnerLoop::run_round(const engine::RoundCommand& command
                decode_message<Directive>(directive));
   }
   return RoundOutcome::kFinished;
+}
+
+void OwnerLoop::update_sharing(const SharingSummary& summary) {
+  if (!shared_outboxes_) {
+    return;
+  }
+  shared_outboxes_->finish_round(summary);
+  if (shared_memory_.empty() && !shared_outboxes_->get_memory().empty()) {
+    shared_memory_ = shared_outboxes_->get_memory();
+    parcel_reader_.set_shared_memory(shared_memory_);
+    partition_->set_outbox_allocator(
+        std::bind_front(&SharedOutboxes::allocate_bytes, &*shared_outboxes_));
+  }
 }
 
 std::optional<std::vector<Bytes>> OwnerLoop::issue_directives() {
@@ -328,7 +362,7 @@ void OwnerLoop::pack_batches(const engine::LeafOutput& output) {
   emitted_count_ += element_count;
   const bool is_logged = state_.log.is_recording();
   const EncodedBatches batches =
-      encode_batches(model_, is_logged ? output.batches : output.remote_batches);
+      encode_batches(model_, is_logged ? output.batches : output.remote_batches, shared_memory_);
   send_batches(batches, /*has_run=*/true);
   if (is_logged && plan_.logs_leaves) {
     state_.log.add_output(output.leaf, progress_.round, output.status, batches);

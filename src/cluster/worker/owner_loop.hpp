@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "cluster/exchange/parcel_codec.hpp"
+#include "cluster/exchange/shared_outboxes.hpp"
 #include "cluster/protocol/control_messages.hpp"
 #include "cluster/worker/attached_nics.hpp"
 #include "cluster/worker/checkpoint_writer.hpp"
@@ -58,6 +59,7 @@ class OwnerLoop {
   RoundOutcome run_round(const engine::RoundCommand& command);
   // Runs the partition, and replays the log of the kept leaves.
   engine::RoundStatus run_leaves(const engine::RoundCommand& command);
+  void update_sharing(const SharingSummary& summary);
   void compress_results(std::uint32_t step);
   void report_step(std::uint32_t step, Picoseconds next_step_start);
   // Moves the partition's leaves to the state, or frees them if they run no further round.
@@ -92,6 +94,8 @@ class OwnerLoop {
   engine::StepController controller_;
   ParcelWriter parcel_writer_;
   ParcelReader parcel_reader_;
+  std::optional<SharedOutboxes> shared_outboxes_;
+  ByteSpan shared_memory_;  // Of `shared_outboxes_`, once all owners have mapped it.
   std::unique_ptr<engine::Partition> partition_;
   std::optional<AttachedNics> attached_nics_;  // Only under `spray serve`.
   std::uint32_t committed_step_count_;

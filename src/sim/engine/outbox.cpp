@@ -98,7 +98,7 @@ void BatchBuilder::list_used_stripes(std::size_t table_size) {
 
 std::span<const Batch> BatchBuilder::build_batches(fabric::LeafLinks& links,
                                                    std::span<const nic::LeafMessage> messages,
-                                                   Outbox& outbox) {
+                                                   Outbox& outbox, const OutboxAllocator& allocate) {
   batches_.clear();
   if (inputs_.empty() && links.losses.empty() && messages.empty()) {
     return batches_;
@@ -116,8 +116,7 @@ std::span<const Batch> BatchBuilder::build_batches(fabric::LeafLinks& links,
     ++touch_destination(message.leaf).message;
   }
 
-  outbox.stripes.resize(used_stripes_.size());
-  outbox.packets.resize(std::exchange(packet_count_, 0));
+  allocate_output(outbox, allocate);
   outbox.attachments.resize(attached_packets_.size());
   outbox.loss_notices.resize(links.losses.size());
   outbox.messages.resize(messages.size());
@@ -157,6 +156,22 @@ void BatchBuilder::count_stripes(const fabric::StripeTable& stripes) {
   }
 }
 
+void BatchBuilder::allocate_output(Outbox& outbox, const OutboxAllocator& allocate) {
+  const std::size_t stripe_count = used_stripes_.size();
+  const std::size_t packet_count = std::exchange(packet_count_, 0);
+  const std::size_t stripes_size = stripe_count * sizeof(transport::Stripe);
+  if (std::byte* const memory =
+          allocate ? allocate(stripes_size + packet_count * sizeof(Packet)) : nullptr) {
+    output_stripes_ = {reinterpret_cast<transport::Stripe*>(memory), stripe_count};
+    output_packets_ = {reinterpret_cast<Packet*>(memory + stripes_size), packet_count};
+    return;
+  }
+  outbox.stripes.resize(stripe_count);
+  outbox.packets.resize(packet_count);
+  output_stripes_ = outbox.stripes;
+  output_packets_ = outbox.packets;
+}
+
 void BatchBuilder::lay_out_batches(std::uint32_t source_leaf, Outbox& outbox) {
   Destination offsets;
   for (std::size_t word_index = 0; word_index < used_destination_words_.size(); ++word_index) {
@@ -166,8 +181,8 @@ void BatchBuilder::lay_out_batches(std::uint32_t source_leaf, Outbox& outbox) {
       batches_.push_back(
           {.source_leaf = source_leaf,
            .destination_leaf = leaf,
-           .stripes = {outbox.stripes.begin() + offsets.stripe, sizes.stripe},
-           .packets = {outbox.packets.begin() + offsets.packet, sizes.packet},
+           .stripes = {output_stripes_.data() + offsets.stripe, sizes.stripe},
+           .packets = {output_packets_.data() + offsets.packet, sizes.packet},
            .attachments = {outbox.attachments.data() + offsets.attachment, sizes.attachment},
            .loss_notices = {outbox.loss_notices.begin() + offsets.loss_notice, sizes.loss_notice},
            .messages = {outbox.messages.begin() + offsets.message, sizes.message}});
@@ -186,7 +201,7 @@ void BatchBuilder::copy_stripes(const fabric::StripeTable& stripes, Outbox& outb
   const std::uint32_t* const targets = stripes.get_targets();
   const bool is_streamed = stripes.exceeds_cache() && !outbox.is_transient;
   stripes.prefetch_table_pages();
-  prefetch_pages(outbox.stripes);
+  prefetch_pages(output_stripes_);
   for (const std::uint32_t& stripe : used_stripes_) {
     prefetch_line(&stripes.get_stripe(
         *std::min(&stripe + kPrefetchDistance, &std::as_const(used_stripes_).end()[-1])));
@@ -195,7 +210,7 @@ void BatchBuilder::copy_stripes(const fabric::StripeTable& stripes, Outbox& outb
     uses[stripe] = {.packet = destination.packet,
                     .batch_index = destination.stripe - destination.first_stripe};
     destination.packet += packet_count;
-    store_object(outbox.stripes[destination.stripe++], stripes.get_stripe(stripe), is_streamed);
+    store_object(output_stripes_[destination.stripe++], stripes.get_stripe(stripe), is_streamed);
   }
 }
 
@@ -204,7 +219,7 @@ void BatchBuilder::copy_stripes(const fabric::StripeTable& stripes, Outbox& outb
 void BatchBuilder::copy_packets(fabric::StripeTable& stripes, Outbox& outbox) {
   StripeUse* const uses = stripe_uses_.data();
   const std::uint32_t* const targets = stripes.get_targets();
-  sources_.resize(outbox.packets.size() + kGatherDistance);
+  sources_.resize(output_packets_.size() + kGatherDistance);
   const Packet** source = sources_.begin();
   prefetch_pages(sources_);
   for (const fabric::Buffer<Packet>* packets : inputs_) {
@@ -212,9 +227,9 @@ void BatchBuilder::copy_packets(fabric::StripeTable& stripes, Outbox& outbox) {
     fabric::visit_packets(
         *packets, [=](const Packet& packet) { source[uses[packet.stripe].packet++] = &packet; });
   }
-  prefetch_pages(outbox.packets);
+  prefetch_pages(output_packets_);
   const bool is_streamed = stripes.exceeds_cache() && !outbox.is_transient;
-  for (Packet& copy : outbox.packets) {
+  for (Packet& copy : output_packets_) {
     prefetch_line(source[kGatherDistance]);
     const Packet& packet = **source++;
     auto words = std::bit_cast<PacketVector>(packet);

@@ -43,9 +43,10 @@ class BatchBuilder {
   void add_packets(fabric::Buffer<fabric::Packet>& packets, const fabric::StripeTable& stripes);
 
   // Overwrites `outbox` with the added packets, the losses of `links` and `messages`. Returns the
-  // batches in ascending order of destination; the span is valid until the next call.
+  // batches in ascending order of destination; the span is valid until the next call. The stripes
+  // and packets go to the memory of `allocate` instead, if it has any.
   std::span<const Batch> build_batches(fabric::LeafLinks& links,
-                                       std::span<const nic::LeafMessage> messages, Outbox& outbox);
+                                       std::span<const nic::LeafMessage> messages, Outbox& outbox, const OutboxAllocator& allocate = {});
 
  private:
   // First the sizes of a destination's spans, then where their next elements go.
@@ -66,6 +67,7 @@ class BatchBuilder {
   Destination& touch_destination(std::uint32_t leaf);
   void list_used_stripes(std::size_t table_size);
   void count_stripes(const fabric::StripeTable& stripes);
+  void allocate_output(Outbox& outbox, const OutboxAllocator& allocate);
   void lay_out_batches(std::uint32_t source_leaf, Outbox& outbox);
   void copy_stripes(const fabric::StripeTable& stripes, Outbox& outbox);
   void copy_packets(fabric::StripeTable& stripes, Outbox& outbox);
@@ -78,6 +80,8 @@ class BatchBuilder {
   fabric::Buffer<std::uint32_t> used_stripes_;
   fabric::Buffer<fabric::Packet> attached_packets_;
   fabric::Buffer<const fabric::Packet*> sources_;  // Of each packet of the outbox.
+  std::span<transport::Stripe> output_stripes_;
+  std::span<fabric::Packet> output_packets_;
   std::vector<Batch> batches_;
 };
 

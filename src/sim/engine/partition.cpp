@@ -84,6 +84,7 @@ struct Partition::Implementation {
 
   const Model* model;
   InboundLoader load_inbound;
+  OutboxAllocator allocate_outbox;
   std::vector<std::uint32_t> slot_indices;  // By leaf.
   std::vector<Slot> slots;                  // In ascending leaf order.
   std::vector<ThreadState> threads;
@@ -209,9 +210,9 @@ void Partition::Implementation::receive_batches(std::uint32_t slot, bool runs_wi
 // there, and only the others are copied to memory of the leaf's own.
 void Partition::Implementation::emit_batches(Slot& slot, ThreadState& thread,
                                              const OutboundHandler& handle_outbound) {
-  const bool is_transient = 2 * slots.size() <= slot_indices.size();
+  const bool is_transient = !allocate_outbox && 2 * slots.size() <= slot_indices.size();
   const std::span<const Batch> batches =
-      slot.leaf->emit_batches(thread.workspace, is_transient ? &thread.transient_outbox : nullptr);
+      slot.leaf->emit_batches(thread.workspace, is_transient ? &thread.transient_outbox : nullptr, allocate_outbox);
   thread.has_emitted |= !batches.empty();
   const auto add_local_batch = [&](const Batch& batch) {
     thread.mailboxes[parity ^ 1].add_batch(slot_indices[batch.destination_leaf], batch);
@@ -316,6 +317,10 @@ RoundStatus Partition::run_round(const RoundCommand& command,
     }
   }
   return status;
+}
+
+void Partition::set_outbox_allocator(OutboxAllocator allocate) {
+  implementation_->allocate_outbox = std::move(allocate);
 }
 
 void Partition::expect_inbound(std::uint32_t leaf) {

@@ -55,6 +55,9 @@ class Partition {
   // those leaves are delivered internally. Throws RunError if a self-check fails.
   RoundStatus run_round(const RoundCommand& command, const OutboundHandler& handle_outbound = {});
 
+  // Later rounds build their batches in the memory of `allocate`.
+  void set_outbox_allocator(OutboxAllocator allocate);
+
   // The next run_round or save_leaf calls the InboundLoader for `leaf`.
   void expect_inbound(std::uint32_t leaf);
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "sim/fabric/packet.hpp"
@@ -57,5 +59,9 @@ struct Batch {
   std::span<const fabric::LossNotice> loss_notices;
   std::span<const nic::LeafMessage> messages;
 };
+
+// Returns `size` bytes for the stripes and packets of one leaf's batches, or null. They start at a
+// cache line, and stay valid until the next round has run. Called concurrently.
+using OutboxAllocator = std::function<std::byte*(std::size_t size)>;
 
 }  // namespace spray::engine
