@@ -9,6 +9,7 @@
 
 #include "base/files.hpp"
 #include "base/hash.hpp"
+#include "cluster/checkpoint/column_codec.hpp"
 #include "cluster/system/machine.hpp"
 #include "net/channel/log.hpp"
 
@@ -60,22 +61,25 @@ void write_in_slices(ByteSpan image, const File& file) {
 }
 
 void write_image_contents(const std::function<void(ArchiveWriter&)>& save_leaf,
-                          ArchiveWriter& archive) {
-  std::uint32_t version = kImageFormatVersion;
-  archive(version);
-  save_leaf(archive);
+                          const std::function<void(ByteSpan)>& handle_bytes) {
+  const auto write_values = [&](ArchiveWriter& archive) {
+    std::uint32_t version = kImageFormatVersion;
+    archive(version);
+    save_leaf(archive);
+  };
+  encode_columns(write_values, handle_bytes);
 }
 
 }  // namespace
 
 Bytes encode_image(const std::function<void(ArchiveWriter&)>& save_leaf) {
   return compress_archive(
-      [&](ArchiveWriter& archive) { write_image_contents(save_leaf, archive); });
+      [&](ArchiveWriter& archive) { write_image_contents(save_leaf, [&](ByteSpan bytes) { archive.transfer_bytes(bytes.data(), bytes.size()); }); });
 }
 
 ImageSnapshot::ImageSnapshot(const std::function<void(ArchiveWriter&)>& save_leaf) {
   constexpr std::size_t kSliceSize = std::size_t{256} << 10;
-  ArchiveWriter archive([this](ByteSpan bytes) {
+  write_image_contents(save_leaf, [this](ByteSpan bytes) {
     while (!bytes.empty()) {
       if (slices_.empty() || slices_.back().size() == kSliceSize) {
         slices_.emplace_back().reserve(kSliceSize);
@@ -86,7 +90,6 @@ ImageSnapshot::ImageSnapshot(const std::function<void(ArchiveWriter&)>& save_lea
       bytes = bytes.subspan(part.size());
     }
   });
-  write_image_contents(save_leaf, archive);
 }
 
 Bytes ImageSnapshot::compress_slice() {
@@ -100,7 +103,7 @@ void decode_image(const ImageId& id, ByteSpan image,
   if (compute_checksum(image) != id.checksum) {
     throw RunError("a checkpoint image fails its checksum");
   }
-  const Bytes state = decompress_bytes(image);
+  const Bytes state = decode_columns(decompress_bytes(image));
   ArchiveReader archive(state);
   std::uint32_t version = 0;
   archive(version);

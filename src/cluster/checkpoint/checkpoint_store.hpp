@@ -22,10 +22,10 @@ struct ImageId {
   auto operator<=>(const ImageId&) const = default;
 };
 
-// An image is the format version and what `save_leaf` writes, compressed.
+// An image is the format version and what `save_leaf` writes, by columns and compressed.
 Bytes encode_image(const std::function<void(ArchiveWriter&)>& save_leaf);
 
-// As encode_image in two phases: a copy of the state, which is several times faster, and its
+// As encode_image in two phases: a copy of the columns, which is several times faster, and its
 // compression in slices of about half a millisecond.
 class ImageSnapshot {
  public:

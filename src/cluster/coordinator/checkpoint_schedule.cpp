@@ -18,7 +18,7 @@ constexpr Milliseconds kFirstInterval = std::chrono::seconds{4};
 constexpr double kIntervalPerPause = 20.0;
 constexpr double kIntervalPerDuration = 3.0;
 
-constexpr double kSavedBytesPerSecond = 600e6;
+constexpr double kSavedBytesPerSecond = 1200e6;
 
 constexpr int kDegradedIntervalDivisor = 2;
 
@@ -46,7 +46,7 @@ void CheckpointSchedule::advance_due_time(Clock::time_point now) {
 
 void CheckpointSchedule::start_epoch(const Plan& plan, bool is_degraded, Clock::time_point now) {
   outcome_.reset();
-  min_interval_ = plan.recovers_locally ? kMinReplayInterval : kMinInterval;
+  min_interval_ = plan.recovers_locally || plan.logs_leaves ? kMinReplayInterval : kMinInterval;
   leaf_count_ = plan.leaf_owners.size();
   due_time_ = now + interval_ / (is_degraded ? kDegradedIntervalDivisor : 1);
 }

@@ -75,7 +75,9 @@ class Coordinator {
                              make_replication_options(options, directory_->get_path().get_path()),
                              std::bind_front(&Coordinator::reload_record, this));
       }
-      driver_.emplace(*directory_, membership_, estimate_run_demand(model), options.plan_policy,
+      PlanPolicy policy = options.plan_policy;
+      policy.has_memory_for_logs = options.worker_group == nullptr;
+      driver_.emplace(*directory_, membership_, estimate_run_demand(model), policy,
                       options.checkpoint_interval, replication_ ? &*replication_ : nullptr);
       initial_run_id_ = directory_->get_record().run_id;
       compressed_scenario_ = compress_value(directory_->get_initial_scenario());
@@ -196,7 +198,7 @@ class Coordinator {
       const std::uint64_t size =
           std::min({driver_->get_planner().sum_leaf_memory_sizes() / kLeafBytesPerResultByte,
                     kMaxResultSize, get_available_memory_size() / 4});
-      prefault_thread_ = std::jthread(std::bind_front(prefault_heap, size, /*thread_count=*/1));
+      prefault_thread_ = std::jthread(std::bind_front(prefault_heap, size));
     }
   }
 

@@ -21,18 +21,19 @@ struct RunDemand {
 
 RunDemand estimate_run_demand(const engine::Model& model);
 
-// The response to the loss of an owner. Without a spare, only kSurvivors does not roll back.
+// The response to the loss of an owner.
 enum class RecoveryMode : std::uint8_t {
-  kReplay,  // A spare replays the owner's leaves from the last checkpoint.
+  // A spare replays the owner's leaves from the last checkpoint. Without one, owners on several
+  // machines log their leaves' output, keep their leaves, and replay only the lost ones.
+  kReplay,
   // Spares also run replicas of healthy owners, so that a loss stops no round. It is not the
   // default, because twice the messages lengthen every round by 4 to 17%. Turn it on where half the
   // machines would be idle and one fails every few seconds. See journal/local-recovery.md.
   kReplicas,
   kRollback,  // Every owner returns to the last checkpoint.
-  // As kReplay, but without a spare the survivors keep their leaves and replay only the lost ones.
-  // It is not the default, because its logs lengthened a round by 40% or more on virtual machines
-  // that are slow to provide fresh memory. Turn it on where memory is cheap to touch and each
-  // thread has many leaves. See journal/survivor-replay.md.
+  // As kReplay, with those logs on one machine and in a sweep too. It is not the default, because
+  // they take the user's memory, and prevent the shared outboxes that save local workers a tenth of
+  // their time. Turn it on where single processes fail often. See journal/survivor-replay.md.
   kSurvivors
 };
 
@@ -46,6 +47,7 @@ struct PlanPolicy {
   // Workers that get no leaves if the others have the memory. Unset: one in 64, if that costs
   // little time.
   std::optional<std::uint32_t> spare_count = std::nullopt;
+  bool has_memory_for_logs = true;  // A sweep fills its workers' memory with runs.
 };
 
 // Chooses the roles of an epoch, as close to the previous epoch's as the load allows.

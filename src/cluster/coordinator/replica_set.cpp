@@ -44,7 +44,8 @@ void ReplicaSet::start_epoch() {
       mode != RecoveryMode::kRollback && !plan_.serves_clients && plan_.routing.owner_count > 1;
   // A spare could not repeat the rounds of a catch-up.
   plan_.recovers_locally = can_replay && spare_count != 0 && plan_.continued_epoch == 0;
-  plan_.logs_leaves = can_replay && !plan_.recovers_locally && mode == RecoveryMode::kSurvivors;
+  plan_.logs_leaves = can_replay && !plan_.recovers_locally &&
+ (mode == RecoveryMode::kSurvivors || (planner_.get_policy().has_memory_for_logs && !plan_.has_one_machine()));
   runs_live_replicas_ = plan_.recovers_locally && mode == RecoveryMode::kReplicas;
 
   member_indices_.clear();
@@ -65,11 +66,10 @@ void ReplicaSet::start_epoch() {
   }
   for (std::uint32_t member = 0; member < plan_.members.size(); ++member) {
     const Replica* const replica = plan_.find_member_replica(member);
-    const LeafDemand& demand =
-        rank_demands_[replica != nullptr && plan_.routing.is_owner(replica->rank) ? replica->rank
-                                                                                  : 0];
+    const bool owns_leaves = replica != nullptr && plan_.routing.is_owner(replica->rank);
+    const LeafDemand& demand = rank_demands_[owns_leaves ? replica->rank : 0];
     plan_.members[member].prefault_size =
-        std::min({kPrefaultPerLeafByte * demand.memory_size, kMaxPrefaultSizePerThread * capacities_[member].thread_count,
+        std::min({kPrefaultPerLeafByte * demand.memory_size, kMaxPrefaultSizePerThread * (owns_leaves ? capacities_[member].thread_count : 1),
                   capacities_[member].memory_size / 2});
   }
 

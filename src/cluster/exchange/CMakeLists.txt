@@ -1,1 +1,1 @@
-spray_add_library(exchange spray_channel spray_engine)
+spray_add_library(exchange spray_channel spray_cluster_system spray_engine)

@@ -3,17 +3,66 @@
 #include <algorithm>
 #include <utility>
 
-namespace spray::cluster {
+#include "cluster/system/parallel.hpp"
 
-std::uint64_t LeafLog::Entry::get_size() const {
-  return sizeof(Entry) + bytes.size() + std::span(index).size_bytes();
+namespace spray::cluster {
+namespace {
+
+constexpr std::size_t kSegmentSize = std::size_t{2} << 20;
+
+}  // namespace
+
+LeafLog::Segment LeafLog::make_segment(std::size_t min_capacity) {
+  const std::size_t capacity = std::max(min_capacity, kSegmentSize);
+  return {std::make_unique_for_overwrite<std::byte[]>(capacity), capacity};  // NOLINT(*-c-arrays)
+}
+
+void LeafLog::reserve_memory(std::uint64_t size, std::uint32_t thread_count) {
+  free_segments_.resize(size / kSegmentSize);
+  run_in_parallel(free_segments_.size(), thread_count, [this](std::size_t index) {
+    free_segments_[index] = make_segment(0);
+    std::fill_n(free_segments_[index].bytes.get(), kSegmentSize, std::byte{0});
+  });
+}
+
+template <typename Element>
+std::span<const Element> LeafLog::store_elements(std::span<const Element> elements, std::uint64_t round) {
+  if (elements.empty()) {
+    return {};
+  }
+  constexpr std::size_t kAlignment = alignof(std::max_align_t);
+  const std::size_t size = (elements.size_bytes() + kAlignment - 1) / kAlignment * kAlignment;
+  std::unique_lock lock(segment_mutex_);
+  if (segments_.empty() || size > segments_.back().capacity - segments_.back().used_size) {
+    if (free_segments_.empty() || size > kSegmentSize) {
+      free_segments_.push_back(make_segment(size));
+    }
+    segments_.push_back(std::move(free_segments_.back()));
+    free_segments_.pop_back();
+    size_ += segments_.back().capacity;
+  }
+  Segment& segment = segments_.back();
+  segment.last_round = std::max(segment.last_round, round);
+  auto* const copy = reinterpret_cast<Element*>(&segment.bytes[segment.used_size]);
+  segment.used_size += size;
+  lock.unlock();
+  return {copy, std::uninitialized_copy(elements.begin(), elements.end(), copy)};
+}
+
+void LeafLog::release_segments_before(std::uint64_t round) {
+  for (; !segments_.empty() && segments_.front().last_round < round; segments_.pop_front()) {
+    size_ -= segments_.front().capacity;
+    if (segments_.front().capacity == kSegmentSize) {
+      free_segments_.push_back({std::move(segments_.front().bytes), kSegmentSize});
+    }
+  }
 }
 
 void LeafLog::start_interval(std::uint64_t round) { first_round_ = std::min(first_round_, round); }
 
-void LeafLog::add_entry(std::deque<Entry>& entries, Entry entry) {
-  size_ += entry.get_size();
-  entries.push_back(std::move(entry));
+void LeafLog::add_entry(std::deque<Entry>& entries, const Entry& entry) {
+  size_ += sizeof(Entry);
+  entries.push_back(entry);
 }
 
 void LeafLog::add_status(std::uint32_t leaf, std::uint64_t round,
@@ -25,8 +74,7 @@ void LeafLog::add_output(std::uint32_t leaf, std::uint64_t round, const engine::
                          EncodedBatches batches) {
   add_entry(leaves_.at(leaf), {round,
                                status,
-                               {batches.bytes.begin(), batches.bytes.end()},
-                               {batches.index.begin(), batches.index.end()}});
+                               {store_elements(batches.bytes, round), store_elements(batches.index, round)}});
 }
 
 bool LeafLog::add_merged_status(std::uint64_t round, const engine::RoundStatus& status) {
@@ -46,8 +94,8 @@ engine::RoundStatus LeafLog::replay_leaf(
   SPRAY_CHECK(next_entry != entries.begin());
   const Entry& entry = next_entry[-1];
   engine::RoundStatus status = entry.status;
-  if (entry.round == round && !entry.index.empty()) {
-    send_batches({entry.bytes, entry.index});
+  if (entry.round == round && !entry.batches.index.empty()) {
+    send_batches(entry.batches);
     status.mark_emission();
   }
   return status;
@@ -59,9 +107,10 @@ void LeafLog::drop_rounds_before(std::uint64_t round) {
   }
   for (auto& [leaf, entries] : leaves_) {
     for (; !entries.empty() && entries.front().round < round; entries.pop_front()) {
-      size_ -= entries.front().get_size();
+      size_ -= sizeof(Entry);
     }
   }
+  release_segments_before(round);
   for (; first_round_ < round; ++first_round_) {
     SPRAY_CHECK(!status_checksums_.empty());
     status_checksums_.pop_front();
@@ -71,14 +120,13 @@ void LeafLog::drop_rounds_before(std::uint64_t round) {
 
 void LeafLog::drop_leaf(std::uint32_t leaf) {
   if (const auto node = leaves_.extract(leaf)) {
-    for (const Entry& entry : node.mapped()) {
-      size_ -= entry.get_size();
-    }
+    size_ -= node.mapped().size() * sizeof(Entry);
   }
 }
 
 void LeafLog::drop_all_rounds() {
   leaves_.clear();
+  release_segments_before(kNoRound);
   status_checksums_.clear();
   first_round_ = kNoRound;
   size_ = 0;

@@ -5,6 +5,8 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
+#include <mutex>
 #include <vector>
 
 #include "cluster/exchange/parcel_codec.hpp"
@@ -21,6 +23,10 @@ class LeafLog {
   [[nodiscard]] std::uint64_t get_first_round() const { return first_round_; }
   [[nodiscard]] bool is_recording() const { return first_round_ != kNoRound; }
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
+
+  // Provides `size` bytes for later rounds, and touches them on `thread_count` threads. The log
+  // reuses its memory, so no round then waits for a first touch: see cluster/system/heap.hpp.
+  void reserve_memory(std::uint64_t size, std::uint32_t thread_count);
 
   // Before `round`, if a checkpoint has the state at its start. add_status must follow for every
   // leaf.
@@ -47,17 +53,30 @@ class LeafLog {
   struct Entry {
     std::uint64_t round = 0;
     engine::RoundStatus status;
-    Bytes bytes{};
-    std::vector<EncodedBatches::Entry> index{};
-
-    [[nodiscard]] std::uint64_t get_size() const;
+    EncodedBatches batches{};  // In a Segment.
   };
 
-  void add_entry(std::deque<Entry>& entries, Entry entry);
+  // Is filled from its start, by all leaves.
+  struct Segment {
+    std::unique_ptr<std::byte[]> bytes;  // NOLINT(*-avoid-c-arrays)
+    std::size_t capacity = 0;
+    std::size_t used_size = 0;
+    std::uint64_t last_round = 0;
+  };
+
+  static Segment make_segment(std::size_t min_capacity);
+  // Returns a copy that is valid until `round` is dropped.
+  template <typename Element>
+  std::span<const Element> store_elements(std::span<const Element> elements, std::uint64_t round);
+  void release_segments_before(std::uint64_t round);
+  void add_entry(std::deque<Entry>& entries, const Entry& entry);
 
   std::map<std::uint32_t, std::deque<Entry>> leaves_;  // By leaf, then round.
   std::uint64_t first_round_ = kNoRound;
   std::deque<std::uint64_t> status_checksums_;  // By round, from `first_round_`.
+  std::mutex segment_mutex_;
+  std::deque<Segment> segments_;
+  std::vector<Segment> free_segments_;
   std::atomic<std::uint64_t> size_ = 0;
 };
 

@@ -9,19 +9,17 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/system/parallel.hpp"
-
 namespace spray::cluster {
 
-void retain_freed_memory(std::uint32_t thread_count) {
+void retain_freed_memory(std::uint32_t arena_count) {
   constexpr int kMaxMmapThreshold = 32 << 20;
   constexpr int kTrimThreshold = 1 << 30;
-  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_ARENA_MAX, static_cast<int>(arena_count));
   mallopt(M_MMAP_THRESHOLD, kMaxMmapThreshold);
-  mallopt(M_TRIM_THRESHOLD, thread_count == 1 ? kTrimThreshold : -1);
+  mallopt(M_TRIM_THRESHOLD, kTrimThreshold);
 }
 
-void prefault_heap(std::uint64_t size, std::uint32_t thread_count, const std::stop_token& stop_token) {
+void prefault_heap(std::uint64_t size, const std::stop_token& stop_token) {
   using Block = std::array<std::byte, std::size_t{8} << 20>;
   const auto page_size = static_cast<std::uintptr_t>(sysconf(_SC_PAGESIZE));
   std::vector<std::unique_ptr<Block>> blocks(size / sizeof(Block));
@@ -31,11 +29,12 @@ void prefault_heap(std::uint64_t size, std::uint32_t thread_count, const std::st
     addresses.push_back(std::bit_cast<std::uintptr_t>(block.get()) / page_size * page_size);
   }
   blocks.clear();  // The advice changes no contents, so their next user is safe.
-  run_in_parallel(addresses.size(), thread_count, [&](std::size_t index) {
-    if (!stop_token.stop_requested()) {  // A failure only postpones the first touch.
-      madvise(std::bit_cast<void*>(addresses[index]), sizeof(Block), MADV_POPULATE_WRITE);
+  for (const std::uintptr_t address : addresses) {
+    if (stop_token.stop_requested() ||
+        madvise(std::bit_cast<void*>(address), sizeof(Block), MADV_POPULATE_WRITE) != 0) {
+      return;
     }
-  });
+  }
 }
 
 }  // namespace spray::cluster

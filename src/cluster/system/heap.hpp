@@ -8,12 +8,11 @@
 // every round is late. journal/cluster-round.md has the measurements.
 namespace spray::cluster {
 
-// Makes the threads of this process share one heap, which keeps up to 1 GiB of freed memory for
-// each of `thread_count`. Call before the first thread starts.
-void retain_freed_memory(std::uint32_t thread_count);
+// Makes the threads of this process share `arena_count` heaps, which keep the memory that is freed.
+// Call before the first thread starts.
+void retain_freed_memory(std::uint32_t arena_count);
 
-// Backs the heap's next `size` bytes with memory, on `thread_count` threads. Other threads may
-// allocate them meanwhile.
-void prefault_heap(std::uint64_t size, std::uint32_t thread_count, const std::stop_token& stop_token);
+// Backs the heap's next `size` bytes with memory. Other threads may allocate them meanwhile.
+void prefault_heap(std::uint64_t size, const std::stop_token& stop_token);
 
 }  // namespace spray::cluster

@@ -7,6 +7,12 @@
 #include "cluster/system/heap.hpp"
 
 namespace spray::cluster {
+namespace {
+
+// At most 80 MiB for each thread, which is its traffic of about 13 s.
+constexpr std::uint64_t kPrefaultPerLogByte = 6;
+
+}  // namespace
 
 WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordinator,
                          std::shared_ptr<const Scenario> scenario, std::shared_ptr<const Plan> plan,
@@ -40,7 +46,7 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
   };
   start_mesh();
   if (!context_->plan->routing.is_owner(replica->rank)) {
-    background_thread_ = std::jthread(std::bind_front(prefault_heap, prefault_size_, /*thread_count=*/1));
+    background_thread_ = std::jthread(std::bind_front(prefault_heap, prefault_size_));
     return;
   }
   start_watchdog();
@@ -97,8 +103,12 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, std::unique_ptr<Owne
     const Plan& plan = *context_->plan;
     if (!plan.keeps_any_leaf(context_->replica.rank)) {
       state.reset();
-      prefault_heap(prefault_size_, services_.thread_count, stop_token);
+      // Several threads have a heap each, and touch their leaves in parallel as they create them.
+      prefault_heap(services_.thread_count == 1 ? prefault_size_ : 0, stop_token);
       state = std::make_unique<OwnerState>(scenario, plan);
+      if (plan.logs_leaves) {
+        state->log.reserve_memory(std::min(prefault_size_ / kPrefaultPerLogByte, context_->replica.buffer_size), services_.thread_count);
+      }
     } else if (!state || !state->continue_in_epoch(plan, context_->replica.rank)) {
       send_report(ReplayFailed{"its leaves or their log are not in its memory"});
       state.reset();
@@ -117,7 +127,7 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, std::unique_ptr<Owne
 void WorkerEpoch::probe_machine(const std::stop_token& stop_token) const {
   constexpr Milliseconds kProbeDuration{100};
   constexpr Milliseconds kProbeInterval{400};
-  prefault_heap(prefault_size_, /*thread_count=*/1, stop_token);
+  prefault_heap(prefault_size_, stop_token);
   do {
     services_.steal_meter.run_probe(kProbeDuration);
   } while (sleep_unless_stopped(stop_token, kProbeInterval));
