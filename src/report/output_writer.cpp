@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <future>
 #include <optional>
 #include <system_error>
 #include <utility>
@@ -135,6 +136,15 @@ struct OutputWriter::Implementation {
     }
   }
 
+  // Works on a copy, so a step that fails to be written leaves no evidence in `results`.
+  std::future<std::vector<suspects::Suspect>> start_suspect_search(const suspects::Evidence& last_evidence) const {
+    suspects::Evidence evidence = results.totals.evidence;
+    evidence.merge(suspects::Evidence(last_evidence));
+    // With both policies, a thread that cannot start leaves the work to the caller of get.
+    return std::async(std::launch::async | std::launch::deferred,
+                      [this, evidence = std::make_shared<const suspects::Evidence>(std::move(evidence))] { return suspects::find_suspects(*scenario, topology, *evidence); });
+  }
+
   void sync_rows() const {
     for (const RowFile* file : row_files) {
       file->sync_committed_rows();
@@ -173,6 +183,7 @@ struct OutputWriter::Implementation {
   GoodputTable open_goodput;
   std::string open_throughput_rows;
   std::string result_table;
+  std::future<std::vector<suspects::Suspect>> final_suspects;
 };
 
 OutputWriter::OutputWriter(const Scenario& scenario, std::shared_ptr<store::Directory> directory)
@@ -202,7 +213,7 @@ void OutputWriter::add_chunk(metrics::ResultChunk chunk) {
   }
 }
 
-void OutputWriter::add_step(const std::function<metrics::ResultChunk(std::uint32_t)>& load_chunk) {
+void OutputWriter::add_step(const std::function<metrics::ResultChunk(std::uint32_t)>& load_chunk, const std::function<std::string(std::uint32_t)>& load_write_rows) {
   Implementation& state = *implementation_;
   metrics::ResultChunk step_chunk;
   std::uint64_t row_count = state.results.write_row_count;
@@ -210,10 +221,23 @@ void OutputWriter::add_step(const std::function<metrics::ResultChunk(std::uint32
     metrics::ResultChunk chunk = load_chunk(leaf);
     SPRAY_CHECK(chunk.step == get_finished_step_count() && chunk.leaf_count == 1);
     SPRAY_CHECK(chunk.rows.size() == 1 && chunk.rows.front().leaf == leaf);
-    state.append_write_rows(chunk.rows.front(), row_count);
+    if (!load_write_rows) {
+      state.append_write_rows(chunk.rows.front(), row_count);
+    }
     step_chunk.merge(std::move(chunk));
   }
+  std::future<std::vector<suspects::Suspect>> suspects;
+  if (load_write_rows) {
+    if (step_chunk.step + 1 == state.scenario->job.step_count) {
+      suspects = state.start_suspect_search(step_chunk.totals.evidence);
+    }
+    for (metrics::LeafRows& rows : step_chunk.rows) {
+      rows.write_rows = load_write_rows(rows.leaf);
+      state.append_write_rows(rows, row_count);
+    }
+  }
   state.finish_step(step_chunk, row_count);
+  state.final_suspects = std::move(suspects);
 }
 
 void OutputWriter::write_summary(RunStatus status, const RunCost& cost,
@@ -247,7 +271,7 @@ void OutputWriter::write_summary_files(RunStatus status, const RunCost& cost,
     store::resolve_cut_rows(*state.directory);
   }
   const std::vector<suspects::Suspect> suspects =
-      suspects::find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
+      state.final_suspects.valid() ? state.final_suspects.get() : suspects::find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
   std::vector<store::OutputFile> files;
   files.push_back({store::kSuspectsName, format_suspects_csv(state.scenario->fabric, suspects)});
   if (state.scenario->output.watches_links()) {

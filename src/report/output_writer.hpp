@@ -48,7 +48,9 @@ class OutputWriter {
 
   // As add_chunk for every leaf of the next step, but holds only one leaf's rows of writes.csv at a
   // time. `load_chunk` takes the leaf.
-  void add_step(const std::function<metrics::ResultChunk(std::uint32_t)>& load_chunk);
+  // With `load_write_rows`, the chunks lack those rows. It is called once they are merged, and the
+  // last step's suspects are searched on another thread meanwhile.
+  void add_step(const std::function<metrics::ResultChunk(std::uint32_t)>& load_chunk, const std::function<std::string(std::uint32_t)>& load_write_rows = {});
 
   // Writes summary.json and report.html for the finished steps, adding its own duration to `cost`.
   // Returns once every file is on disk; summary.json gets there last.

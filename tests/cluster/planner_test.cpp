@@ -290,7 +290,7 @@ TEST(CheckpointScheduleTest, OnlyTheFirstCheckpointComesEarly) {
 TEST(CheckpointScheduleTest, ALongPredictedPauseDelaysTheFirstCheckpointUntilWorkersJoin) {
   const Clock::time_point start_time = Clock::now();
   CheckpointSchedule schedule(std::nullopt, 0);
-  schedule.predict_pause(3'000'000'000);
+  schedule.predict_pause(6'000'000'000);
   schedule.start_epoch({}, false, start_time);
   EXPECT_FALSE(schedule.poll_request(start_time + 60s));
   schedule.advance_due_time(start_time + 60s);

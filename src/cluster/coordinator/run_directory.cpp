@@ -9,6 +9,7 @@
 
 #include "base/machine.hpp"
 #include "cluster/coordinator/result_spool.hpp"
+#include "cluster/protocol/leaf_result.hpp"
 #include "net/channel/log.hpp"
 #include "store/cluster_files.hpp"
 #include "store/names.hpp"
@@ -20,17 +21,16 @@ AnchoredPath get_record_path(const AnchoredPath& output_directory) {
   return get_cluster_directory(output_directory) / store::kProgressName;
 }
 
-using ChunkLoader = std::function<metrics::ResultChunk(std::uint32_t leaf)>;
-
-// Lets other threads load the next large chunks while the caller, which must ask for the leaves in
-// order, writes the rows of one.
-ChunkLoader load_ahead(const ChunkLoader& load_chunk, const std::vector<LeafResult>& results) {
+// Lets other threads load the parts of the next large results while the caller, which must ask for
+// the leaves in order, uses one.
+template <typename Part>
+std::function<Part(std::uint32_t leaf)> load_ahead(Part (*decompress_part)(ByteSpan), const std::vector<LeafResult>& results) {
   constexpr std::size_t kMaxThreadCount = 4;
   constexpr std::uint64_t kMinChunkSize = std::uint64_t{64} << 10;  // Repays a thread's start.
   static const std::size_t thread_count =
       std::min<std::size_t>(get_usable_core_count() - 1, kMaxThreadCount);
-  auto futures = std::make_shared<std::vector<std::future<metrics::ResultChunk>>>();
-  return [load_chunk, &results, futures](std::uint32_t leaf) {
+  auto futures = std::make_shared<std::vector<std::future<Part>>>();
+  return [decompress_part, &results, futures](std::uint32_t leaf) {
     SPRAY_CHECK(leaf < results.size());
     while (futures->size() < std::min(leaf + 1 + thread_count, results.size())) {
       const auto next_leaf = static_cast<std::uint32_t>(futures->size());
@@ -39,7 +39,7 @@ ChunkLoader load_ahead(const ChunkLoader& load_chunk, const std::vector<LeafResu
           next_leaf != leaf && get_chunk_size(results[next_leaf]) >= kMinChunkSize;
       futures->push_back(std::async(
           uses_thread ? std::launch::async | std::launch::deferred : std::launch::deferred,
-          load_chunk, next_leaf));
+          decompress_part, ByteSpan(results[next_leaf].compressed_chunk)));
     }
     return (*futures)[leaf].get();
   };
@@ -149,16 +149,18 @@ void RunDirectory::commit_step(std::vector<StepFinished> reports) {
     std::ranges::move(report.results, std::back_inserter(results));
   }
   std::ranges::sort(results, {}, &LeafResult::leaf);
-  const auto load_chunk = [&](std::uint32_t leaf) {
-    SPRAY_CHECK(leaf < results.size() && results[leaf].leaf == leaf);
-    metrics::ResultChunk chunk;
-    deserialize_values(decompress_bytes(take_chunk(results[leaf])), chunk);
-    return chunk;
-  };
   if (worker_group_ == nullptr) {
-    writer_->add_step(load_ahead(load_chunk, results));
+    writer_->add_step(load_ahead(decompress_chunk_without_write_rows, results),
+                      load_ahead(decompress_write_rows, results));
     return;
   }
+  const auto load_chunk = [&](std::uint32_t leaf) {
+    SPRAY_CHECK(leaf < results.size());
+    const Bytes bytes = take_chunk(results[leaf]);
+    metrics::ResultChunk chunk = decompress_chunk_without_write_rows(bytes);
+    chunk.rows.front().write_rows = decompress_write_rows(bytes);
+    return chunk;
+  };
   std::uint64_t result_size = 0;
   for (const LeafResult& result : results) {
     result_size += get_chunk_size(result);

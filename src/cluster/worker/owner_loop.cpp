@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "cluster/protocol/leaf_result.hpp"
 #include "cluster/system/parallel.hpp"
 #include "scenario/limits.hpp"
 #include "sim/engine/estimate.hpp"
@@ -412,7 +413,7 @@ void OwnerLoop::compress_results(std::uint32_t step) {
   const std::size_t kept_count = results.size();
   results.resize(kept_count + chunks.size());
   run_in_parallel(chunks.size(), context_.thread_count, [&](std::size_t index) {
-    results[kept_count + index] = {leaves_[index], compress_value(std::move(chunks[index]))};
+    results[kept_count + index] = {leaves_[index], compress_chunk(std::move(chunks[index]))};
   });
 }
 
