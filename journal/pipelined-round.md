@@ -102,3 +102,8 @@ Local workers have neither a tunnel nor a host that withholds cores. A trace of 
 2. Which part of a checkpoint slows the rounds, and what do the leaves' logs cost in prefaulted memory?
 3. Do spinning engine threads delay the exchange? The variants alternate every four rounds, so that the hosts' drift cancels.
 4. What does a catch-up round cost?
+
+A second start, after the changes that followed from those answers:
+
+5. What do a checkpoint by columns, the logs and an early result cost or gain in the same trace?
+6. Why do 400 MB of rows take 4.3 s there, and 0.4 s on the development machine?

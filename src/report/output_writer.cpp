@@ -137,12 +137,16 @@ struct OutputWriter::Implementation {
   }
 
   // Works on a copy, so a step that fails to be written leaves no evidence in `results`.
-  std::future<std::vector<suspects::Suspect>> start_suspect_search(const suspects::Evidence& last_evidence) const {
+  std::future<std::vector<suspects::Suspect>> start_suspect_search(
+      const suspects::Evidence& last_evidence) const {
     suspects::Evidence evidence = results.totals.evidence;
     evidence.merge(suspects::Evidence(last_evidence));
     // With both policies, a thread that cannot start leaves the work to the caller of get.
-    return std::async(std::launch::async | std::launch::deferred,
-                      [this, evidence = std::make_shared<const suspects::Evidence>(std::move(evidence))] { return suspects::find_suspects(*scenario, topology, *evidence); });
+    return std::async(
+        std::launch::async | std::launch::deferred,
+        [this, evidence = std::make_shared<const suspects::Evidence>(std::move(evidence))] {
+          return suspects::find_suspects(*scenario, topology, *evidence);
+        });
   }
 
   void sync_rows() const {
@@ -213,7 +217,8 @@ void OutputWriter::add_chunk(metrics::ResultChunk chunk) {
   }
 }
 
-void OutputWriter::add_step(const std::function<metrics::ResultChunk(std::uint32_t)>& load_chunk, const std::function<std::string(std::uint32_t)>& load_write_rows) {
+void OutputWriter::add_step(const std::function<metrics::ResultChunk(std::uint32_t)>& load_chunk,
+                            const std::function<std::string(std::uint32_t)>& load_write_rows) {
   Implementation& state = *implementation_;
   metrics::ResultChunk step_chunk;
   std::uint64_t row_count = state.results.write_row_count;
@@ -271,7 +276,9 @@ void OutputWriter::write_summary_files(RunStatus status, const RunCost& cost,
     store::resolve_cut_rows(*state.directory);
   }
   const std::vector<suspects::Suspect> suspects =
-      state.final_suspects.valid() ? state.final_suspects.get() : suspects::find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
+      state.final_suspects.valid()
+          ? state.final_suspects.get()
+          : suspects::find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
   std::vector<store::OutputFile> files;
   files.push_back({store::kSuspectsName, format_suspects_csv(state.scenario->fabric, suspects)});
   if (state.scenario->output.watches_links()) {

@@ -50,7 +50,8 @@ class OutputWriter {
   // time. `load_chunk` takes the leaf.
   // With `load_write_rows`, the chunks lack those rows. It is called once they are merged, and the
   // last step's suspects are searched on another thread meanwhile.
-  void add_step(const std::function<metrics::ResultChunk(std::uint32_t)>& load_chunk, const std::function<std::string(std::uint32_t)>& load_write_rows = {});
+  void add_step(const std::function<metrics::ResultChunk(std::uint32_t)>& load_chunk,
+                const std::function<std::string(std::uint32_t)>& load_write_rows = {});
 
   // Writes summary.json and report.html for the finished steps, adding its own duration to `cost`.
   // Returns once every file is on disk; summary.json gets there last.

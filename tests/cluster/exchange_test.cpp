@@ -159,6 +159,44 @@ Routing plan_dragonfly_with_relays(std::uint32_t owner_count, std::uint32_t idle
 // Of a cube of 27 owners.
 constexpr std::size_t kCubeMessageCount = std::size_t{27} * 6 * ExchangeNetwork::kRoundCount;
 
+TEST(ExchangeTest, TheSlowestOwnerGetsTheOthersDataOnceAndBeforeItSubmits) {
+  std::deque<Exchange> exchanges;
+  std::deque<HopMessage> messages;
+  std::vector<std::vector<RoundData>> results(3);
+  for (std::uint32_t rank = 0; rank < 3; ++rank) {
+    exchanges
+        .emplace_back(plan_routing(3, RoutingMode::kDirect), rank,
+                      ExchangeHandlers{[&](std::vector<HopMessage> sent) {
+                                         std::ranges::move(sent, std::back_inserter(messages));
+                                       },
+                                       sum_summaries,
+                                       [&, rank](RoundData result) {
+                                         results[rank].push_back(std::move(result));
+                                       }})
+        .enable_early_results();
+  }
+  const auto submit_round = [&](std::uint32_t rank) {
+    exchanges[rank].submit_round(
+        {serialize_values(std::uint64_t{1} << rank), {{2, serialize_values(rank)}}});
+    for (; !messages.empty(); messages.pop_front()) {
+      exchanges[messages.front().target].handle_message(*messages.front().contents);
+    }
+  };
+  for (std::size_t round = 0; round < 2; ++round) {
+    submit_round(0);
+    EXPECT_EQ(results[2].size(), round);
+    submit_round(1);
+    ASSERT_EQ(results[2].size(), round + 1);
+    EXPECT_TRUE(results[2].back().lacks_own_data);
+    EXPECT_EQ(results[2].back().summary, serialize_values(std::uint64_t{3}));
+    EXPECT_EQ(results[2].back().parcels.size(), 2);
+    submit_round(2);
+    EXPECT_THAT(results, ::testing::Each(::testing::SizeIs(round + 1)));
+    EXPECT_FALSE(results[0].back().lacks_own_data);
+    EXPECT_EQ(results[0].back().summary, serialize_values(std::uint64_t{7}));
+  }
+}
+
 TEST(ExchangeTest, DeliversEveryParcelOnceInEveryLayout) {
   for (std::uint32_t owner_count = 1; owner_count <= 38; ++owner_count) {
     SCOPED_TRACE(owner_count);

@@ -73,8 +73,10 @@ void write_image_contents(const std::function<void(ArchiveWriter&)>& save_leaf,
 }  // namespace
 
 Bytes encode_image(const std::function<void(ArchiveWriter&)>& save_leaf) {
-  return compress_archive(
-      [&](ArchiveWriter& archive) { write_image_contents(save_leaf, [&](ByteSpan bytes) { archive.transfer_bytes(bytes.data(), bytes.size()); }); });
+  return compress_archive([&](ArchiveWriter& archive) {
+    write_image_contents(
+        save_leaf, [&](ByteSpan bytes) { archive.transfer_bytes(bytes.data(), bytes.size()); });
+  });
 }
 
 ImageSnapshot::ImageSnapshot(const std::function<void(ArchiveWriter&)>& save_leaf) {

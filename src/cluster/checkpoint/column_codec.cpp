@@ -36,8 +36,10 @@ void transpose_block(const std::byte* input, std::size_t input_stride, std::byte
     for (std::size_t index = 0; index < kBlockSize / 2; ++index) {
       const Vector first = sources[index];
       const Vector second = sources[index + kBlockSize / 2];
-      rows[2 * index] = __builtin_shufflevector(first, second, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
-      rows[2 * index + 1] = __builtin_shufflevector(first, second, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
+      rows[2 * index] = __builtin_shufflevector(first, second, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5,
+                                                21, 6, 22, 7, 23);
+      rows[2 * index + 1] = __builtin_shufflevector(first, second, 8, 24, 9, 25, 10, 26, 11, 27, 12,
+                                                    28, 13, 29, 14, 30, 15, 31);
     }
   }
 #pragma GCC unroll 16
@@ -75,7 +77,8 @@ class ColumnEncoder {
       const std::size_t row_size = (kBlockSize + element_size - 1) / element_size * element_size;
       while (row_size <= kMaxRowSize && bytes.size() >= kBlockSize * row_size) {
         const std::size_t row_count = bytes.size() / row_size;
-        bytes = add_tile(bytes, row_count < kTileRowCount + kBlockSize ? row_count : kTileRowCount, row_size);
+        bytes = add_tile(bytes, row_count < kTileRowCount + kBlockSize ? row_count : kTileRowCount,
+                         row_size);
       }
     }
     while (!bytes.empty()) {
@@ -95,7 +98,8 @@ class ColumnEncoder {
 
  private:
   void write_segment(std::size_t row_size, std::size_t count, ByteSpan contents) {
-    const SegmentHeader header{static_cast<std::uint32_t>(row_size), static_cast<std::uint32_t>(count)};
+    const SegmentHeader header{static_cast<std::uint32_t>(row_size),
+                               static_cast<std::uint32_t>(count)};
     handle_bytes_(std::as_bytes(std::span(&header, 1)));
     handle_bytes_(contents);
   }

@@ -45,7 +45,8 @@ void ReplicaSet::start_epoch() {
   // A spare could not repeat the rounds of a catch-up.
   plan_.recovers_locally = can_replay && spare_count != 0 && plan_.continued_epoch == 0;
   plan_.logs_leaves = can_replay && !plan_.recovers_locally &&
- (mode == RecoveryMode::kSurvivors || (planner_.get_policy().has_memory_for_logs && !plan_.has_one_machine()));
+                      (mode == RecoveryMode::kSurvivors ||
+                       (planner_.get_policy().has_memory_for_logs && !plan_.has_one_machine()));
   runs_live_replicas_ = plan_.recovers_locally && mode == RecoveryMode::kReplicas;
 
   member_indices_.clear();
@@ -69,7 +70,8 @@ void ReplicaSet::start_epoch() {
     const bool owns_leaves = replica != nullptr && plan_.routing.is_owner(replica->rank);
     const LeafDemand& demand = rank_demands_[owns_leaves ? replica->rank : 0];
     plan_.members[member].prefault_size =
-        std::min({kPrefaultPerLeafByte * demand.memory_size, kMaxPrefaultSizePerThread * (owns_leaves ? capacities_[member].thread_count : 1),
+        std::min({kPrefaultPerLeafByte * demand.memory_size,
+                  kMaxPrefaultSizePerThread * (owns_leaves ? capacities_[member].thread_count : 1),
                   capacities_[member].memory_size / 2});
   }
 

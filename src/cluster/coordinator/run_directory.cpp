@@ -24,7 +24,8 @@ AnchoredPath get_record_path(const AnchoredPath& output_directory) {
 // Lets other threads load the parts of the next large results while the caller, which must ask for
 // the leaves in order, uses one.
 template <typename Part>
-std::function<Part(std::uint32_t leaf)> load_ahead(Part (*decompress_part)(ByteSpan), const std::vector<LeafResult>& results) {
+std::function<Part(std::uint32_t leaf)> load_ahead(Part (*decompress_part)(ByteSpan),
+                                                   const std::vector<LeafResult>& results) {
   constexpr std::size_t kMaxThreadCount = 4;
   constexpr std::uint64_t kMinChunkSize = std::uint64_t{64} << 10;  // Repays a thread's start.
   static const std::size_t thread_count =

@@ -34,18 +34,21 @@ bool is_in_memory(const engine::Batch& batch, ByteSpan memory) {
 
 template <typename Element>
 void write_reference(BitWriter& writer, std::span<const Element> elements, ByteSpan memory) {
-  writer.transfer_number((std::as_bytes(elements).data() - memory.data()) / sizeof(Element), kOffsetOrder);
+  writer.transfer_number((std::as_bytes(elements).data() - memory.data()) / sizeof(Element),
+                         kOffsetOrder);
 }
 
 template <typename Element>
 std::span<const Element> read_reference(BitReader& reader, std::uint64_t count, ByteSpan memory) {
-  const std::span elements(reinterpret_cast<const Element*>(memory.data()), memory.size() / sizeof(Element));
+  const std::span elements(reinterpret_cast<const Element*>(memory.data()),
+                           memory.size() / sizeof(Element));
   const std::uint64_t index = reader.transfer_number(0, kOffsetOrder);
   SPRAY_CHECK(count != 0 && index <= elements.size() && count <= elements.size() - index);
   return elements.subspan(index, count);
 }
 
-[[gnu::always_inline]] inline void encode_stripes(const engine::Model& model, const engine::Batch& batch, BitWriter& writer) {
+[[gnu::always_inline]] inline void encode_stripes(const engine::Model& model,
+                                                  const engine::Batch& batch, BitWriter& writer) {
   StripeFormat format(model, batch.source_leaf, batch.destination_leaf);
   auto first_packet = batch.packets.begin();
   for (std::uint32_t index = 0; index < batch.stripes.size(); ++index) {
@@ -64,11 +67,14 @@ std::span<const Element> read_reference(BitReader& reader, std::uint64_t count, 
 
 }  // namespace
 
-ByteSpan BatchEncoder::encode_batch(const engine::Model& model, const engine::Batch& batch, ByteSpan shared_memory) {
+ByteSpan BatchEncoder::encode_batch(const engine::Model& model, const engine::Batch& batch,
+                                    ByteSpan shared_memory) {
   const bool is_shared = is_in_memory(batch, shared_memory);
   const std::size_t max_size =
-      kMaxBatchHeaderSize + 2 * batch.messages.size_bytes() + (is_shared ? 0 : batch.stripes.size() * StripeFormat::kMaxStripeSize +
-      batch.packets.size() * StripeFormat::kMaxPacketSize);
+      kMaxBatchHeaderSize + 2 * batch.messages.size_bytes() +
+      (is_shared ? 0
+                 : batch.stripes.size() * StripeFormat::kMaxStripeSize +
+                       batch.packets.size() * StripeFormat::kMaxPacketSize);
   const std::size_t offset = output_.size();
   const bool has_extras = !batch.attachments.empty() || !batch.loss_notices.empty();
   BitWriter writer(output_.reserve_tail(max_size));
@@ -125,7 +131,9 @@ std::span<const engine::Batch* const> BatchDecoder::decode_batches(
   return results_;
 }
 
-[[gnu::always_inline]] inline void BatchDecoder::decode_stripes(BitReader& reader, std::uint64_t stripe_count, engine::Batch& batch) {
+[[gnu::always_inline]] inline void BatchDecoder::decode_stripes(BitReader& reader,
+                                                                std::uint64_t stripe_count,
+                                                                engine::Batch& batch) {
   const std::size_t first_packet = packets_.size();
   StripeFormat format(model_, batch.source_leaf, batch.destination_leaf);
   for (std::uint64_t index = 0; index < stripe_count; ++index) {

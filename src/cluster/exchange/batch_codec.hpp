@@ -19,7 +19,8 @@ class BatchEncoder {
  public:
   // Appends to the output, and returns the new bytes. They lack the destination leaf. Requires
   // packets sorted by stripe. Stripes and packets in `shared_memory` are encoded as their offsets.
-  ByteSpan encode_batch(const engine::Model& model, const engine::Batch& batch, ByteSpan shared_memory = {});
+  ByteSpan encode_batch(const engine::Model& model, const engine::Batch& batch,
+                        ByteSpan shared_memory = {});
 
   [[nodiscard]] ByteSpan get_output() const { return output_; }
   void clear_output() { output_.clear(); }

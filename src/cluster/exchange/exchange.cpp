@@ -202,10 +202,23 @@ void Exchange::finish_complete_hops() {
     } else {
       hop_ = 0;
       ++round_;
-      if (routing_.is_owner(rank_)) {
+      if (routing_.is_owner(rank_) && !std::exchange(has_delivered_result_, false)) {
         handlers_.deliver_result(std::move(data));
       }
     }
+  }
+  deliver_early_result();
+}
+
+void Exchange::deliver_early_result() {
+  if (!delivers_early_ || has_delivered_result_ || submitted_count_ != round_) {
+    return;
+  }
+  Collection& collection = collections_[{round_, hop_}];
+  if (!collection.sources.empty() && collection.sources.size() + 1 == hop_sources_[hop_].size()) {
+    has_delivered_result_ = true;
+    handlers_.deliver_result({handlers_.merge_summaries(collection.summaries),
+                              std::exchange(collection.parcels, {}), /*lacks_own_data=*/true});
   }
 }
 

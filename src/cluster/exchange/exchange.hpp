@@ -32,6 +32,7 @@ struct Parcel {
 struct RoundData {
   Bytes summary;  // Merged over all owners in the result.
   std::vector<Parcel> parcels;
+  bool lacks_own_data = false;  // The result is that of the other owners: see Exchange.
 };
 
 // The first bytes of every message of an Exchange.
@@ -77,6 +78,11 @@ class Exchange {
   Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers,
            std::uint64_t first_round = 0, std::uint32_t replica = 0);
 
+  // With a single hop, delivers a result as soon as the other owners' data is complete, even before
+  // submit_round. The slowest owner then starts its next round without a wait for this thread. So
+  // get_round() may lag the owner's round, which the directives of replicas do not allow for.
+  void enable_early_results() { delivers_early_ = routing_.get_hop_count() == 1; }
+
   [[nodiscard]] const Routing& get_routing() const { return routing_; }
   [[nodiscard]] std::uint32_t get_rank() const { return rank_; }
   // The first round without a result.
@@ -121,6 +127,7 @@ class Exchange {
 
   void send_current_hop(RoundData data, bool is_last);
   void finish_complete_hops();
+  void deliver_early_result();
 
   Routing routing_;
   std::uint32_t rank_;
@@ -130,6 +137,8 @@ class Exchange {
   std::uint64_t submitted_count_;
   std::uint64_t round_;  // With hop_, the first hop that is not complete.
   std::uint32_t hop_ = 0;
+  bool delivers_early_ = false;
+  bool has_delivered_result_ = false;            // Of `round_`.
   std::vector<std::uint32_t> sent_part_counts_;  // Of the current hop, by digit.
   std::map<HopKey, Collection> collections_;
   std::uint64_t backlog_size_ = 0;

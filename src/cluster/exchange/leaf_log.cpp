@@ -26,7 +26,8 @@ void LeafLog::reserve_memory(std::uint64_t size, std::uint32_t thread_count) {
 }
 
 template <typename Element>
-std::span<const Element> LeafLog::store_elements(std::span<const Element> elements, std::uint64_t round) {
+std::span<const Element> LeafLog::store_elements(std::span<const Element> elements,
+                                                 std::uint64_t round) {
   if (elements.empty()) {
     return {};
   }
@@ -72,9 +73,10 @@ void LeafLog::add_status(std::uint32_t leaf, std::uint64_t round,
 
 void LeafLog::add_output(std::uint32_t leaf, std::uint64_t round, const engine::RoundStatus& status,
                          EncodedBatches batches) {
-  add_entry(leaves_.at(leaf), {round,
-                               status,
-                               {store_elements(batches.bytes, round), store_elements(batches.index, round)}});
+  add_entry(leaves_.at(leaf),
+            {round,
+             status,
+             {store_elements(batches.bytes, round), store_elements(batches.index, round)}});
 }
 
 bool LeafLog::add_merged_status(std::uint64_t round, const engine::RoundStatus& status) {

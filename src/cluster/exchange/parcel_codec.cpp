@@ -21,7 +21,8 @@ struct EncodedBatch {
 
 }  // namespace
 
-EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches, ByteSpan shared_memory) {
+EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches,
+                              ByteSpan shared_memory) {
   thread_local BatchEncoder encoder;
   thread_local std::vector<EncodedBatches::Entry> index;
   encoder.clear_output();

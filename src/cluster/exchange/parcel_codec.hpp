@@ -26,7 +26,8 @@ struct EncodedBatches {
 };
 
 // The result is valid until the next call on this thread.
-EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches, ByteSpan shared_memory = {});
+EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches,
+                              ByteSpan shared_memory = {});
 
 // Collects one owner's outbound batches by rank.
 class ParcelWriter {

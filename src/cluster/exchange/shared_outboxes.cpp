@@ -91,10 +91,9 @@ void SharedOutboxes::map_region(std::uint64_t rank, const FileDescriptor& file) 
 void SharedOutboxes::map_offered_region(const SharingSummary::Offer& offer) {
   const std::string path = fmt::format("/proc/{}/fd/{}", offer.process_id, offer.descriptor);
   const auto require_token = [&](const std::string& link) {
-    require_condition(
-        std::filesystem::read_symlink(link).native().starts_with("/memfd:" +
-                                                                 format_region_name(offer.token)),
-        std::errc::no_such_file_or_directory);
+    require_condition(std::filesystem::read_symlink(link).native().starts_with(
+                          "/memfd:" + format_region_name(offer.token)),
+                      std::errc::no_such_file_or_directory);
   };
   require_token(path);
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), "open");

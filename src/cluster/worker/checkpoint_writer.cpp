@@ -56,16 +56,18 @@ void CheckpointWriter::start_storing(std::uint32_t thread_count) {
   static constexpr std::uint32_t kMaxTransferCount = 3;
   storing_thread_ = std::jthread([this, thread_count](const std::stop_token& stop_token) {
     report_.images.resize(leaves_.size());
-    run_in_parallel(leaves_.size(), std::min(thread_count, kMaxTransferCount), [&](std::size_t index) {
-      if (stop_token.stop_requested()) {
-        return;
-      }
-      const ImageId id{plan_.run_id, report_.checkpoint.sequence,
-                       compute_checksum(leaf_images_[index])};
-      report_.images[index] = {leaves_[index], id.checksum,
-           images_.replicate_image(plan_, member_, {id, std::move(leaf_images_[index])},
-                                   stop_token)};
-    });
+    run_in_parallel(leaves_.size(), std::min(thread_count, kMaxTransferCount),
+                    [&](std::size_t index) {
+                      if (stop_token.stop_requested()) {
+                        return;
+                      }
+                      const ImageId id{plan_.run_id, report_.checkpoint.sequence,
+                                       compute_checksum(leaf_images_[index])};
+                      report_.images[index] = {
+                          leaves_[index], id.checksum,
+                          images_.replicate_image(
+                              plan_, member_, {id, std::move(leaf_images_[index])}, stop_token)};
+                    });
     if (!stop_token.stop_requested()) {
       send_report_(report_);
     }

@@ -264,8 +264,7 @@ OwnerLoop::RoundOutcome OwnerLoop::run_round(const engine::RoundCommand& command
   summary.min_history_checksum = summary.max_history_checksum = progress_.history_checksum;
   RoundData data{serialize_values(summary), parcel_writer_.take_parcels()};
   progress_.packed_size += packed_size_.exchange(0) + sum_parcel_sizes(data.parcels);
-  context_.submit_round(std::move(data));
-  std::optional<RoundData> result = wait_for_result();
+  std::optional<RoundData> result = exchange_data(std::move(data));
   if (!result) {
     return RoundOutcome::kStopped;
   }
@@ -469,12 +468,23 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
   progress_.checkpoint_seconds += get_seconds_since(start_time);
 }
 
-std::optional<RoundData> OwnerLoop::wait_for_result() {
+std::optional<RoundData> OwnerLoop::exchange_data(RoundData data) {
+  RoundData own_data{data.summary, {}};
+  // Only a catch-up has such parcels, and it sends none ahead.
+  std::ranges::copy_if(
+      data.parcels, std::back_inserter(own_data.parcels),
+      [this](const Parcel& parcel) { return parcel.destination == context_.replica.rank; });
+  context_.submit_round(std::move(data));
   while (checkpoint_writer_ && checkpoint_writer_->compress_slice() &&
          context_.round_results.is_empty()) {
     std::this_thread::yield();
   }
-  return context_.round_results.wait_for_value(stop_token_);
+  std::optional<RoundData> result = context_.round_results.wait_for_value(stop_token_);
+  if (result && result->lacks_own_data) {
+    result->summary = merge_round_summaries({result->summary, own_data.summary});
+    std::ranges::move(own_data.parcels, std::back_inserter(result->parcels));
+  }
+  return result;
 }
 
 Picoseconds OwnerLoop::get_fault_horizon() const {

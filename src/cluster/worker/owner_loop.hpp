@@ -70,8 +70,9 @@ class OwnerLoop {
   // The directives that this replica adds to the summary of the current round. Returns nothing if
   // the epoch is stopped.
   std::optional<std::vector<Bytes>> issue_directives();
-  // Compresses a part of the last checkpoint meanwhile. Returns nothing if the epoch is stopped.
-  std::optional<RoundData> wait_for_result();
+  // Submits `data` and returns the round's result, or nothing if the epoch is stopped. Compresses a
+  // part of the last checkpoint meanwhile.
+  std::optional<RoundData> exchange_data(RoundData data);
   void pack_batches(const engine::LeafOutput& output);
   // `has_run`: the source is in the partition.
   void send_batches(EncodedBatches batches, bool has_run);

@@ -38,6 +38,9 @@ PeerMesh::PeerMesh(Network& network, std::shared_ptr<const Plan> plan, const Rep
                           std::bind_front(&PeerMesh::schedule_task, this), Clock::now}),
       log_(plan_->replay_point.round),
       is_relay_replaying_(plan_->revision != 0 && !plan_->routing.is_owner(replica.rank)) {
+  if (!plan_->recovers_locally) {
+    exchange_.enable_early_results();
+  }
   for (const Replica& peer : plan_->replicas) {
     if (std::ranges::binary_search(neighbors_, peer.rank)) {
       links_[peer.id].rank = peer.rank;

@@ -107,7 +107,9 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, std::unique_ptr<Owne
       prefault_heap(services_.thread_count == 1 ? prefault_size_ : 0, stop_token);
       state = std::make_unique<OwnerState>(scenario, plan);
       if (plan.logs_leaves) {
-        state->log.reserve_memory(std::min(prefault_size_ / kPrefaultPerLogByte, context_->replica.buffer_size), services_.thread_count);
+        state->log.reserve_memory(
+            std::min(prefault_size_ / kPrefaultPerLogByte, context_->replica.buffer_size),
+            services_.thread_count);
       }
     } else if (!state || !state->continue_in_epoch(plan, context_->replica.rank)) {
       send_report(ReplayFailed{"its leaves or their log are not in its memory"});

@@ -325,7 +325,8 @@ metrics::ResultChunk Leaf::end_step(Picoseconds next_start_time) {
   return chunk;
 }
 
-std::span<const Batch> Leaf::emit_batches(Workspace& workspace, Outbox* outbox, const OutboxAllocator& allocate) {
+std::span<const Batch> Leaf::emit_batches(Workspace& workspace, Outbox* outbox,
+                                          const OutboxAllocator& allocate) {
   outbox_index_ ^= 1;
   const std::span<const Batch> batches = workspace.batch_builder.build_batches(
       links_, nics_.get_outbox(), outbox != nullptr ? *outbox : outboxes_[outbox_index_], allocate);

@@ -48,7 +48,8 @@ class Leaf {
   void refresh_deadlines() { nic_stage_.refresh_deadlines(); }
 
   // The data of the batches is in `outbox`. Without one, it is valid until the call after the next.
-  [[nodiscard]] std::span<const Batch> emit_batches(Workspace& workspace, Outbox* outbox = nullptr, const OutboxAllocator& allocate = {});
+  [[nodiscard]] std::span<const Batch> emit_batches(Workspace& workspace, Outbox* outbox = nullptr,
+                                                    const OutboxAllocator& allocate = {});
 
   // Does not account for the batches that were emitted.
   [[nodiscard]] RoundStatus get_status() const;

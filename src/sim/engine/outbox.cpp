@@ -98,7 +98,8 @@ void BatchBuilder::list_used_stripes(std::size_t table_size) {
 
 std::span<const Batch> BatchBuilder::build_batches(fabric::LeafLinks& links,
                                                    std::span<const nic::LeafMessage> messages,
-                                                   Outbox& outbox, const OutboxAllocator& allocate) {
+                                                   Outbox& outbox,
+                                                   const OutboxAllocator& allocate) {
   batches_.clear();
   if (inputs_.empty() && links.losses.empty() && messages.empty()) {
     return batches_;

@@ -46,7 +46,8 @@ class BatchBuilder {
   // batches in ascending order of destination; the span is valid until the next call. The stripes
   // and packets go to the memory of `allocate` instead, if it has any.
   std::span<const Batch> build_batches(fabric::LeafLinks& links,
-                                       std::span<const nic::LeafMessage> messages, Outbox& outbox, const OutboxAllocator& allocate = {});
+                                       std::span<const nic::LeafMessage> messages, Outbox& outbox,
+                                       const OutboxAllocator& allocate = {});
 
  private:
   // First the sizes of a destination's spans, then where their next elements go.

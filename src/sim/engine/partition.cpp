@@ -211,8 +211,8 @@ void Partition::Implementation::receive_batches(std::uint32_t slot, bool runs_wi
 void Partition::Implementation::emit_batches(Slot& slot, ThreadState& thread,
                                              const OutboundHandler& handle_outbound) {
   const bool is_transient = !allocate_outbox && 2 * slots.size() <= slot_indices.size();
-  const std::span<const Batch> batches =
-      slot.leaf->emit_batches(thread.workspace, is_transient ? &thread.transient_outbox : nullptr, allocate_outbox);
+  const std::span<const Batch> batches = slot.leaf->emit_batches(
+      thread.workspace, is_transient ? &thread.transient_outbox : nullptr, allocate_outbox);
   thread.has_emitted |= !batches.empty();
   const auto add_local_batch = [&](const Batch& batch) {
     thread.mailboxes[parity ^ 1].add_batch(slot_indices[batch.destination_leaf], batch);
