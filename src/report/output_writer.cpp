@@ -233,7 +233,12 @@ void OutputWriter::add_step(const std::function<metrics::ResultChunk(std::uint32
   }
   std::future<std::vector<suspects::Suspect>> suspects;
   if (load_write_rows) {
-    if (step_chunk.step + 1 == state.scenario->job.step_count) {
+    constexpr std::uint64_t kMinRowCount = 100'000;  // Repays a thread and a copy of the evidence.
+    std::uint64_t step_row_count = 0;
+    for (const metrics::LeafRows& rows : step_chunk.rows) {
+      step_row_count += rows.write_row_count;
+    }
+    if (step_row_count >= kMinRowCount && step_chunk.step + 1 == state.scenario->job.step_count) {
       suspects = state.start_suspect_search(step_chunk.totals.evidence);
     }
     for (metrics::LeafRows& rows : step_chunk.rows) {

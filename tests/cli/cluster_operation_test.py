@@ -1,11 +1,12 @@
 """spray status, spray inject, authentication and the cluster options."""
 
+import re
 import random
 import signal
 import socket
 
-from cli_testing import SMALL_FABRIC, SMALL_SCENARIO
-from cluster_testing import ENDLESS_OPTIONS, RESUMED_EPOCH, SECRET, ClusterTestCase
+from cli_testing import PROGRAM, SMALL_FABRIC, SMALL_SCENARIO
+from cluster_testing import ENDLESS_OPTIONS, RESUMED_EPOCH, SECRET, ClusterTestCase, SprayProcess
 
 
 class StatusTest(ClusterTestCase):
@@ -20,6 +21,32 @@ class StatusTest(ClusterTestCase):
         self.assertRegex(status, r"compute .* wait.*\n( +\d owner +2 +[\d.]+%.*\n){2}")
         self.assertEqual(coordinator.wait_for_exit(), 0)
         self.assertIn("state: finished", self.run_spray("status", "out"))
+
+
+class LocalWorkersTest(ClusterTestCase):
+    def run_workers(self, *launcher: str) -> float:
+        """Compares the files with one process's, and returns the first owner's sent_MiB."""
+        command = [*launcher, PROGRAM, "run", "job.toml", "--output=out", "--overwrite"]
+        coordinator = SprayProcess([*command, "--workers=2", "--threads=2"], self.directory, "")
+        self.addCleanup(coordinator.kill_process)
+        self.assert_undisturbed_results(coordinator, 0)
+        return float(re.findall(r"0 owner .*s +([\d.]+)", self.run_spray("status", "out"))[0])
+
+    def test_packets_go_through_shared_memory_unless_a_limit_counts_it(self) -> None:
+        traffic = 'traffic = [{pattern = "all-to-all", size = "512KiB"}]'
+        self.write_file("job.toml", f"fabric = {{hosts = 16, nics_per_leaf = 64}}\n{traffic}")
+        self.assertLess(4 * self.run_workers(), self.run_workers("prlimit", f"--fsize={1 << 40}"))
+
+    def test_the_suspects_of_a_step_with_many_rows_are_those_of_one_process(self) -> None:
+        self.write_file(
+            "job.toml",
+            """fabric.hosts = 48
+            job.steps = 2
+            traffic = [{pattern = "all-to-all", size = "4KiB"}]
+            fault = [{target = "spine", kind = "drop", probability = 0.1, silent = true}]""",
+        )
+        self.run_workers()
+        self.assertIn("spine", self.read_file("out/suspects.csv").split("\n", 1)[1])
 
 
 class SlowInjectTest(ClusterTestCase):

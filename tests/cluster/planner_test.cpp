@@ -159,6 +159,39 @@ TEST_F(PlannerTest, AMoveShortensOnlyTheBusyShareOfARound) {
   }
 }
 
+TEST(RoundTimeTest, TheExpectedMaximumExceedsTheGreatestMean) {
+  EXPECT_DOUBLE_EQ(compute_expected_maximum({{{1.0, 0.0}, {3.0, 0.0}}}), 3.0);
+  // That of 32 standard normal variables is 2.070.
+  EXPECT_NEAR(compute_expected_maximum(std::vector<BusyTime>(32, {10.0, 1.0})), 12.070, 0.005);
+}
+
+TEST_F(PlannerTest, AnOwnerWithStallsInItsRecentRoundsLosesItsLeaf) {
+  for (std::uint64_t id = 1; id <= 5; ++id) {
+    add_worker(id);
+  }
+  const Plan first_plan = make_plan();
+  for (std::uint64_t id = 1; id <= 4; ++id) {
+    WorkerRecord& worker = membership.get_worker(id);
+    worker.progress = {
+        .round_count = 900, .round = 900, .elapsed_seconds = 90.0, .compute_seconds = 90.0};
+    worker.start_measurement();
+    worker.progress = {.round_count = 1000,
+                       .round = 1000,
+                       .elapsed_seconds = 104.0,
+                       .compute_seconds = 100.0,
+                       .busy_variance_sum = id == 2 ? 1.0 : 0.0};
+  }
+  const std::vector<double> speeds = planner.measure_owner_speeds(first_plan);
+  ASSERT_THAT(speeds, ElementsAre(1.0, ::testing::DoubleEq(0.5), 1.0, 1.0));
+  for (std::uint64_t id = 1; id <= 4; ++id) {
+    membership.get_worker(id).measured_speed = speeds[id - 1];
+  }
+  const Plan plan = make_plan(first_plan);
+  EXPECT_THAT(list_leaf_owner_ids(plan), ElementsAre(1, 5, 3, 4));
+  // The spare counts as 15% slower than the others, who are busy for 100 ms of 140.
+  EXPECT_NEAR(planner.estimate_round_ratio(first_plan, plan), 100 / 0.85 / 140, 0.005);
+}
+
 TEST_F(PlannerTest, AReplayWithoutWaitsDoesNotMakeItsOwnerLookBusy) {
   for (std::uint64_t id = 1; id <= 5; ++id) {
     add_worker(id);

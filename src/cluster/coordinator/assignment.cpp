@@ -1,6 +1,7 @@
 #include "cluster/coordinator/assignment.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -48,7 +49,7 @@ class AssignmentBuilder {
       std::optional<std::uint32_t> best_worker;
       for (std::uint32_t worker = 0; worker < workers_.size(); ++worker) {
         if (has_memory(worker, leaf) &&
-            (!best_worker || estimate_times(worker, leaf) < estimate_times(*best_worker, leaf))) {
+            (!best_worker || estimate_cost(worker, leaf) < estimate_cost(*best_worker, leaf))) {
           best_worker = worker;
         }
       }
@@ -92,7 +93,7 @@ class AssignmentBuilder {
   }
 
   // The time of `worker` with `leaf` added, given that a leaf runs on one thread: 17 equal leaves
-  // take 8 threads as long as 24. Then, to break ties, the time if the load spread evenly.
+  // take 8 threads as long as 24. Then the time if the load spread evenly.
   [[nodiscard]] std::pair<double, double> estimate_times(std::uint32_t worker,
                                                          std::uint32_t leaf) const {
     const Usage& usage = usages_[worker];
@@ -100,6 +101,14 @@ class AssignmentBuilder {
     const double speed = workers_[worker].thread_speed;
     return {std::max(usage.max_thread_load, get_min_thread_load(worker) + load) / speed,
             (usage.total_load + load) / workers_[worker].thread_count / speed};
+  }
+
+  // A leaf's time varies, and the first free thread takes the next one, so 24 leaves do take longer
+  // than 17.
+  [[nodiscard]] double estimate_cost(std::uint32_t worker, std::uint32_t leaf) const {
+    constexpr double kEvenTimeWeight = 0.25;
+    const auto [time, even_time] = estimate_times(worker, leaf);
+    return std::lerp(time, even_time, kEvenTimeWeight);
   }
 
   void assign_leaf(std::uint32_t leaf, std::uint32_t worker) {

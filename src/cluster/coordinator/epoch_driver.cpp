@@ -25,6 +25,7 @@ constexpr std::uint32_t kMaxRebalanceBackoff = 255;
 // A move repeats the rounds that ran while its checkpoint was stored, and restores the leaves. It
 // waits until the imbalance has cost the epoch as much, because most slow machines recover.
 constexpr double kMoveCostInCheckpoints = 2.0;
+constexpr double kLoggedMoveCostInCheckpoints = 0.5;  // Only the moved leaves repeat those rounds.
 
 // Both ends of a failed link, and its neighbors, report within two keepalive intervals.
 constexpr int kLinkVerdictInKeepalives = 2;
@@ -430,6 +431,9 @@ void EpochDriver::handle_body(const Replica& replica, CheckpointSaved report) {
   if (serves_clients_ || !rebalance_leaves(outcome->duration_seconds, now)) {
     replicas_.handle_checkpoint();
   }
+  for (const PlanMember& member : plan_.members) {
+    membership_.get_worker(member.id).start_measurement();
+  }
 }
 
 void EpochDriver::replace_checkpoint(const Checkpoint& checkpoint) {
@@ -480,7 +484,8 @@ bool EpochDriver::rebalance_leaves(double checkpoint_seconds, Clock::time_point 
   const double ratio = planner_.estimate_round_ratio(plan_, *plan);
   const double lost_seconds = (1.0 - ratio) * get_owner_worker(0).progress.elapsed_seconds;
   if (ratio > (is_backing_off ? kUrgentRebalanceThreshold : kRebalanceThreshold) ||
-      lost_seconds < kMoveCostInCheckpoints * checkpoint_seconds) {
+      lost_seconds < (plan_.logs_leaves ? kLoggedMoveCostInCheckpoints : kMoveCostInCheckpoints) *
+                         checkpoint_seconds) {
     return false;
   }
   log_event(fmt::format("changing roles: a round should need {:.0f}% of the time", 100 * ratio));

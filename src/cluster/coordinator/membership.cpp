@@ -13,6 +13,7 @@ constexpr int kKeepalivesPerTimeout = 4;
 constexpr int kQuarantineInTimeouts = 10;
 constexpr std::uint32_t kMaxDoublingCount = 6;
 constexpr std::uint32_t kFlappingLossCount = 3;
+constexpr double kMinMeasuredSeconds = 4.0;
 
 int compute_backoff_factor(std::uint32_t failure_count) {
   return 1 << std::min(failure_count, kMaxDoublingCount);
@@ -24,6 +25,29 @@ Liveness compute_coordinator_liveness(const Liveness& worker_liveness) {
   // Twice the checks, so that a lost worker is still noticed before its links time out.
   return {worker_liveness.keepalive_interval / 2,
           worker_liveness.timeout + worker_liveness.keepalive_interval};
+}
+
+WorkerProgress WorkerRecord::get_recent_progress() const {
+  WorkerProgress recent = progress;
+  // A new role counts from its own first round.
+  if (progress.round - progress.round_count ==
+          earlier_progress.round - earlier_progress.round_count &&
+      progress.round_count > earlier_progress.round_count &&
+      progress.elapsed_seconds >= earlier_progress.elapsed_seconds + kMinMeasuredSeconds) {
+    recent.round_count -= earlier_progress.round_count;
+    for (const auto field : {&WorkerProgress::elapsed_seconds, &WorkerProgress::compute_seconds,
+                             &WorkerProgress::packing_seconds, &WorkerProgress::busy_variance_sum,
+                             &WorkerProgress::checkpoint_seconds}) {
+      recent.*field -= earlier_progress.*field;
+    }
+  }
+  return recent;
+}
+
+void WorkerRecord::start_measurement() {
+  if (progress.elapsed_seconds >= earlier_progress.elapsed_seconds + kMinMeasuredSeconds) {
+    earlier_progress = progress;
+  }
 }
 
 std::string WorkerRecord::format_name() const {

@@ -29,8 +29,14 @@ struct WorkerRecord {
   bool has_successor = false;               // A later process has taken over its history.
   bool has_presumed_successor = false;      // The same, but with another state directory.
   WorkerProgress progress;
+  WorkerProgress earlier_progress;  // See start_measurement.
   // As an owner, relative to the median worker. It replaces the benchmark's speed.
   std::optional<double> measured_speed;
+
+  // `progress`, with the durations and the round count since start_measurement, if that is long
+  // enough ago. A host's contention changes within a minute.
+  [[nodiscard]] WorkerProgress get_recent_progress() const;
+  void start_measurement();
 
   [[nodiscard]] std::string format_name() const;
   // False once it has failed twice to send one, so that the run does not wait for it for ever.

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "cluster/coordinator/relay_selection.hpp"
+#include "cluster/coordinator/round_time.hpp"
 #include "net/channel/authentication.hpp"
 #include "sim/engine/estimate.hpp"
 
@@ -78,6 +79,13 @@ double compute_median(std::vector<double> values) {
   const auto middle = values.begin() + std::ssize(values) / 2;
   std::ranges::nth_element(values, middle);
   return *middle;
+}
+
+// Requires a round.
+BusyTime measure_busy_time(const WorkerProgress& progress) {
+  const auto round_count = static_cast<double>(progress.round_count);
+  return {(progress.compute_seconds + progress.packing_seconds) / round_count,
+          std::sqrt(progress.busy_variance_sum / round_count)};
 }
 
 bool share_one_machine(const std::vector<const WorkerRecord*>& workers) {
@@ -410,39 +418,65 @@ double Planner::estimate_makespan(const Plan& plan) const {
       demand_.leaves, compute_capacities(list_workers_by_rank(plan)), plan.leaf_owners));
 }
 
-double Planner::estimate_round_ratio(const Plan& plan, const Plan& next_plan) const {
-  const auto get_progress = [&](const Replica& replica) -> const WorkerProgress& {
-    return membership_.get_worker(plan.members[replica.member].id).progress;
+std::vector<BusyTime> Planner::measure_busy_shares(const Plan& plan) const {
+  const auto get_worker = [&](const Replica& replica) -> const WorkerRecord& {
+    return membership_.get_worker(plan.members[replica.member].id);
   };
   // A replay does not wait, so only the oldest replica knows the duration of a round.
-  const WorkerProgress& oldest =
-      get_progress(std::ranges::max(plan.replicas, {}, [&](const Replica& replica) {
-        return plan.routing.is_owner(replica.rank) ? get_progress(replica).elapsed_seconds : 0.0;
-      }));
-  std::vector<double> busy_shares(plan.routing.owner_count, 1.0);
+  const WorkerProgress oldest =
+      get_worker(std::ranges::max(plan.replicas, {}, [&](const Replica& replica) {
+        return plan.routing.is_owner(replica.rank) ? get_worker(replica).progress.elapsed_seconds
+                                                   : 0.0;
+      })).get_recent_progress();
+  const double round_rate = static_cast<double>(oldest.round_count) /
+                            (oldest.elapsed_seconds - oldest.checkpoint_seconds);
+  std::vector<BusyTime> shares(plan.routing.owner_count, {1.0, 0.0});
   for (const Replica& replica : plan.replicas) {
-    const WorkerProgress& progress = get_progress(replica);
+    const WorkerProgress progress = get_worker(replica).get_recent_progress();
     if (plan.routing.is_owner(replica.rank) && progress.round_count != 0) {
-      const double busy_seconds = (progress.compute_seconds + progress.packing_seconds) *
-                                  static_cast<double>(oldest.round_count) /
-                                  static_cast<double>(progress.round_count);
-      busy_shares[replica.rank] =
-          std::min(busy_shares[replica.rank],
-                   busy_seconds / (oldest.elapsed_seconds - oldest.checkpoint_seconds));
+      const BusyTime time = measure_busy_time(progress);
+      if (time.mean * round_rate < shares[replica.rank].mean) {
+        shares[replica.rank] = {time.mean * round_rate, time.deviation * round_rate};
+      }
     }
   }
-  const double makespan_ratio = estimate_makespan(next_plan) / estimate_makespan(plan);
+  return shares;
+}
+
+double Planner::estimate_round_ratio(const Plan& plan, const Plan& next_plan) const {
   if (plan.routing.owner_count == 1) {
-    return makespan_ratio;
+    return estimate_makespan(next_plan) / estimate_makespan(plan);
+  }
+  const std::vector<BusyTime> shares = measure_busy_shares(plan);
+  const Workers workers = list_workers_by_rank(plan);
+  const Workers next_workers = list_workers_by_rank(next_plan);
+  const std::vector<double> times =
+      estimate_worker_times(demand_.leaves, compute_capacities(workers), plan.leaf_owners);
+  const std::vector<double> next_times = estimate_worker_times(
+      demand_.leaves, compute_capacities(next_workers), next_plan.leaf_owners);
+  std::vector<std::size_t> ranks(shares.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::ranges::sort(ranks, {}, [&](std::size_t rank) { return shares[rank].mean; });
+  std::vector<BusyTime> next_shares;
+  for (std::uint32_t next_rank = 0; next_rank < next_plan.routing.owner_count; ++next_rank) {
+    // A new owner is expected to resemble the median one.
+    auto rank = static_cast<std::size_t>(std::ranges::find(workers, next_workers[next_rank]) -
+                                         workers.begin());
+    rank = rank < shares.size() ? rank : ranks[ranks.size() / 2];
+    const double scale = next_times[next_rank] / times[rank];
+    next_shares.push_back({scale * shares[rank].mean, std::sqrt(scale) * shares[rank].deviation});
   }
   // However the speeds are estimated, no owner gets less than an even share of the measured work.
-  const double max_share = std::ranges::max(busy_shares);
-  const double even_share = std::reduce(busy_shares.begin(), busy_shares.end()) /
+  const double even_share = std::transform_reduce(shares.begin(), shares.end(), 0.0, std::plus{},
+                                                  std::mem_fn(&BusyTime::mean)) /
                             plan.routing.owner_count * count_owner_threads(plan) /
                             count_owner_threads(next_plan);
-  const double saved_share = max_share - std::max(max_share * makespan_ratio, even_share);
-  // The more of a round that owner waits, the more often another one is the last to finish.
-  return 1.0 - max_share * saved_share;
+  const double max_share = compute_expected_maximum(shares);
+  const double saved_share =
+      max_share - std::max(compute_expected_maximum(next_shares), even_share);
+  // The more of a round that the model does not explain, the less of the saving arrives. A share
+  // above 1 comes from deviations that the owners have in common.
+  return 1.0 - saved_share * std::min(max_share, 1.0 / max_share);
 }
 
 std::uint32_t Planner::count_owner_threads(const Plan& plan) const {
@@ -475,13 +509,13 @@ std::vector<double> Planner::measure_owner_speeds(const Plan& plan) const {
       estimate_worker_times(demand_.leaves, capacities, plan.leaf_owners);
   std::vector<double> slowdowns;
   for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
-    const WorkerProgress& progress = workers[rank]->progress;
+    const WorkerProgress progress = workers[rank]->get_recent_progress();
     if (progress.round_count == 0) {
       return {};
     }
-    const double round_seconds = (progress.compute_seconds + progress.packing_seconds) /
-                                 static_cast<double>(progress.round_count);
-    slowdowns.push_back(round_seconds / expected_times[rank]);
+    // An owner delays the others in its slow rounds.
+    const BusyTime time = measure_busy_time(progress);
+    slowdowns.push_back((time.mean + time.deviation) / expected_times[rank]);
   }
   const double median_slowdown = compute_median(slowdowns);
   std::vector<double> speeds;

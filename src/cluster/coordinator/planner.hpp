@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/assignment.hpp"
 #include "cluster/coordinator/membership.hpp"
+#include "cluster/coordinator/round_time.hpp"
 #include "cluster/protocol/plan.hpp"
 #include "sim/engine/model.hpp"
 
@@ -74,8 +75,7 @@ class Planner {
   [[nodiscard]] double estimate_makespan(const Plan& plan) const;
 
   // The expected duration of a round under `next_plan`, relative to the measured one under `plan`.
-  // Only the computing of the owner that is slowest on average shrinks: not the exchange, nor the
-  // waits for owners that are slow in a few rounds.
+  // Only the computing of each round's slowest owner shrinks, and not the exchange.
   [[nodiscard]] double estimate_round_ratio(const Plan& plan, const Plan& next_plan) const;
 
   // By rank, from the progress that the owners have reported; empty if one has reported none or
@@ -105,6 +105,8 @@ class Planner {
   // Workers without a failed link between any two, chosen by their memory.
   [[nodiscard]] Workers list_linked_workers(Clock::time_point now) const;
   [[nodiscard]] std::size_t count_reserved_spares(std::size_t worker_count) const;
+  // By rank, as shares of a round.
+  [[nodiscard]] std::vector<BusyTime> measure_busy_shares(const Plan& plan) const;
   [[nodiscard]] std::uint32_t count_owner_threads(const Plan& plan) const;
   [[nodiscard]] Workers list_members(const Plan& plan) const;
   [[nodiscard]] Workers list_workers_by_rank(const Plan& plan) const;

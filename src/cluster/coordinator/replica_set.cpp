@@ -78,7 +78,8 @@ void ReplicaSet::start_epoch() {
   const auto message =
       std::make_shared<const Bytes>(encode_message<Order>(StartEpoch{compress_value(plan_)}));
   for (const WorkerRecord* worker : membership_.list_connected_workers()) {
-    membership_.get_worker(worker->description.id).progress = {.time = plan_.checkpoint.time};
+    WorkerRecord& record = membership_.get_worker(worker->description.id);
+    record.progress = record.earlier_progress = {.time = plan_.checkpoint.time};
     worker->channel->send_shared_message(message);
   }
 }

@@ -317,6 +317,9 @@ struct WorkerProgress {
   double elapsed_seconds = 0.0;
   double compute_seconds = 0.0;
   double packing_seconds = 0.0;
+  // Sums the variance of a window's computing and packing, in square seconds. It is estimated from
+  // the difference to the previous window, which a slow change of the traffic hardly affects.
+  double busy_variance_sum = 0.0;
   double socket_seconds = 0.0;  // CPU time of the socket threads, for each engine thread.
   double checkpoint_seconds = 0.0;
   double steal_share = 0.0;  // Of the last few seconds, whatever their epoch.

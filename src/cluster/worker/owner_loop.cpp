@@ -221,7 +221,13 @@ engine::RoundStatus OwnerLoop::run_leaves(const engine::RoundCommand& command) {
       Seconds(Clock::duration{packing_ticks_.exchange(0)}).count() /
       static_cast<double>(std::clamp<std::size_t>(leaves_.size(), 1, context_.thread_count));
   progress_.packing_seconds += packing_seconds;
-  progress_.compute_seconds += get_seconds_since(start_time) - packing_seconds;
+  const double busy_seconds = get_seconds_since(start_time);
+  progress_.compute_seconds += busy_seconds - packing_seconds;
+  if (command.kind == engine::RoundKind::kRunWindow) {
+    const double change = busy_seconds - last_busy_seconds_.value_or(busy_seconds);
+    progress_.busy_variance_sum += change * change / 2;
+    last_busy_seconds_ = busy_seconds;
+  }
   if (command.kind == engine::RoundKind::kEndStep) {
     compress_results(command.step);
   }

@@ -107,7 +107,8 @@ class OwnerLoop {
   std::atomic<std::uint64_t> emitted_count_ = 0;
 
   WorkerProgress progress_;
-  std::uint64_t live_round_;  // From which every leaf of the run runs.
+  std::optional<double> last_busy_seconds_;  // Of the last window.
+  std::uint64_t live_round_;                 // From which every leaf of the run runs.
   bool is_replaying_;
   std::uint64_t initial_data_packet_count_ = 0;
   std::optional<CheckpointWriter> checkpoint_writer_;
