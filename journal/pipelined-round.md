@@ -107,3 +107,27 @@ A second start, after the changes that followed from those answers:
 
 5. What do a checkpoint by columns, the logs and an early result cost or gain in the same trace?
 6. Why do 400 MB of rows take 4.3 s there, and 0.4 s on the development machine?
+
+## Answers
+
+The two starts used 8 core-hours. Their machines differed: a leaf took 7 ms on the first and 10.5 on the second.
+
+**The limit is the host's scheduler.** On a quarter to half of the machines, single virtual cores stop for 2 to 30 ms at a time, independently of each other; a busy loop on one such machine lost 13% of its time that way. A machine stays like that for tens of seconds.
+With 16 leaves, quiet machines were busy for 17 to 19 ms of a round (standard deviation 2 to 3), and the two worst for 37 and 49 (12 and 26). The mean of each round's maximum was 53 ms, and the exchange added 4 to 6.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| One heap for all threads, with 3.8 GB prefaulted | No gain, and a second more at the start. The guess was wrong: a leaf touches 80% of its memory when it is created, and after 100 rounds no page fault is left | No. Workers with several threads now skip the old prefault too, which filled one thread's heap |
+| Idle threads spin for 2 ms, as before | 40.5 ms a round; median 36.3 | Yes |
+| ... sleep at once | 42.9; 36.8 | No |
+| ... yield for 2 ms | 45.9; 41.3 | No |
+| ... yield until the result arrives | 58.8; 50.5. A machine that uses more of its host is stopped more | No |
+| No early parcels | 43.9; 37.3 | No |
+| The others' data is delivered before the slowest owner submits | That owner's median wait fell from 1.0 to 1.1 ms to 0.07 to 0.18. The round's change is within the noise | Yes |
+| The codec compiled for BMI2 | No change. Its profile is flat, with many unpredictable branches | No |
+| The suspects' search runs while the last rows are written | They took 2.9 s and 4.3 s, one after the other, on the first cluster. The second run did not finish, so question 6 is open | Yes |
+
+Moving leaves off the stalling machines took the mean maximum from 53.5 to 35.2 ms in one run and from 58.7 to 49.2 in the other, but came only after 26 and 58 s. The planner had compared mean times over the whole epoch.
+It now measures the time since the last checkpoint, adds a standard deviation to a machine's time, and predicts the expected maximum. That also sees the gain where no single machine explains it: removing any one of five bad machines gained 2 to 12%.
+
+Moving leaves within an epoch, between checkpoints, was not built. Among 32 machines another turns bad every few seconds, and each move would pause all for about 0.35 s; on paper that leaves 14% at best.

@@ -29,7 +29,7 @@ process's digest and CSV files, and none diverged or fell back. One run of 340,0
 
 The first version moved a survivor's leaf for nothing: a lost leaf's first preference was the holder of its image, and competed with that holder's own leaves. It now chooses after them.
 
-## On 32 machines: it is not the default
+## On 32 machines: the first attempt
 
 It was the default for half an hour. The main job on 32 machines of 8 cores, in this order, one run each:
 
@@ -51,3 +51,11 @@ A power loss in the last run, 21 s after a checkpoint had been committed but 29 
 - The 5 to 9 s until a checkpoint is on disk add to every replay. An owner stores its images one after another, and each is synced in 14 slices.
 
 Try first: a fixed, prefaulted ring for the log; no move of other leaves in the epoch after a loss; and storing the images in parallel.
+
+## The default, with a prefaulted log
+
+The log now consists of segments of 2 MiB, which all threads touch before the first round and which each checkpoint frees for reuse. On eight machines an owner then had no page fault in most intervals.
+[Smaller images](checkpoint-images.md) allow an interval of 8 s. An owner that was killed 5 s after the last checkpoint's state stalled the run for 2.5 s, at 17 ms for each repeated round against about 50. A move of 16 leaves stalled it for 1.4 s.
+
+The epoch after a loss still moves other leaves too. They replay on threads that would be idle, so that is the cheapest time for it.
+One machine keeps no logs by default, since they exclude the [shared outboxes](shared-outboxes.md), and neither does a sweep.
