@@ -1,1 +1,1 @@
-spray_add_library(serve spray_cluster)
+spray_add_library(serve spray_attach spray_cluster)

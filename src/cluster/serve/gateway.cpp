@@ -16,6 +16,7 @@
 #include "cluster/serve/nic_allocator.hpp"
 #include "cluster/serve/output_queue.hpp"
 #include "cluster/serve/outstanding_writes.hpp"
+#include "cluster/serve/staging_owner.hpp"
 #include "host/attach/protocol.hpp"
 #include "net/channel/authentication.hpp"
 #include "net/channel/log.hpp"
@@ -85,6 +86,7 @@ class Gateway final : public cluster::ClientService {
       reply.address = {cluster_id_, client.id, client.nic,
                        topology_.get_location(client.nic).plane_mask};
       reply.liveness = liveness_;
+      reply.staging = staging_.add_client(client.id);
     } catch (const std::runtime_error& error) {
       reply.error = error.what();
       reply.is_input_error = dynamic_cast<const InputError*>(&error) != nullptr;
@@ -293,6 +295,7 @@ class Gateway final : public cluster::ClientService {
     }
     allocator_.release_nic(client.nic);
     --attached_count_;
+    staging_.remove_client(client.id);
     pacer_.remove_client(client.nic);
     client.has_crashed = kind == CommandKind::kCrash;
     closed_flags_[client.id] = !client.has_crashed;
@@ -350,6 +353,12 @@ class Gateway final : public cluster::ClientService {
     }
     for (const nic::ClientCommand& command : batch.commands) {
       validate_peer(client, command);
+      if (command.staging_address != 0) {
+        SPRAY_CHECK(
+            !nic::ClientCommand::is_part(command.flags) &&
+            attach::StagingFile::is_in_slice(client.id, command.staging_address, command.size));
+        staging_.record_write(client.id, command.peer);
+      }
     }
     client.writes.add_batch(batch,
                             [this](nic::ClientId peer) -> bool { return closed_flags_[peer]; });
@@ -610,6 +619,7 @@ class Gateway final : public cluster::ClientService {
   ClockPacer pacer_;
   cluster::Clock::time_point timer_deadline_ = cluster::Clock::time_point::max();
   std::uint64_t cluster_id_ = cluster::generate_id();
+  StagingOwner staging_{cluster_id_};
   std::map<NicId, Client> clients_;
   // Of the clients whose NIC has a later one, at least while a write to them is outstanding.
   std::map<nic::ClientId, CompletionGate> replaced_gates_;

@@ -11,7 +11,7 @@ std::optional<nic::ClientOutput> OutputQueue::take_output() {
   if (outputs_.empty()) {
     return std::nullopt;
   }
-  if (std::ranges::any_of(outputs_.front().placements, &nic::ClientPlacement::size)) {
+  if (std::ranges::any_of(outputs_.front().placements, &nic::ClientPlacement::has_payload)) {
     if (payloads_.empty()) {
       return std::nullopt;
     }

@@ -23,7 +23,8 @@ void OutstandingWrites::add_batch(const attach::WriteBatch& batch,
                   payload_size + batch.commands.size() * sizeof(command) >= attach::kMaxBatchSize);
     } else {
       SPRAY_CHECK(command.kind == nic::ClientCommand::Kind::kPost &&
-                  std::exchange(uploaded_size_, 0) == command.size);
+                  std::exchange(uploaded_size_, 0) ==
+                      (command.staging_address != 0 ? 0 : command.size));
       const std::uint64_t charged_size = attach::get_charged_size(command.size);
       writes_[command.peer].push_back(
           {charged_size, command.peer_nic, has_high_priority, is_closed(command.peer)});

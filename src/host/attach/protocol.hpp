@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "host/attach/staging_file.hpp"
 #include "net/channel/channel.hpp"
 #include "sim/nic/client_messages.hpp"
 
@@ -14,7 +15,7 @@
 namespace spray::attach {
 
 // The gateway refuses a client of any other version.
-inline constexpr std::uint32_t kProtocolVersion = 4;
+inline constexpr std::uint32_t kProtocolVersion = 5;
 inline constexpr NicId kAnyNic = UINT32_MAX;
 // The NIC answers this request number once it has the client.
 inline constexpr std::uint64_t kAttachRequestNumber = 1;
@@ -71,12 +72,13 @@ struct AttachReply {
   bool is_input_error = false;
   ClientAddress address;
   cluster::Liveness liveness;
+  StagingLocation staging;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(error, is_input_error);
     if (error.empty()) {
-      archive(address, liveness);
+      archive(address, liveness, staging);
     }
   }
 };

@@ -46,7 +46,8 @@ std::uint64_t compute_address_checksum(const ClientAddress& address) {
 // source bytes and applies placements, on the network thread.
 class SimulatedBackend final : public backend::Backend {
  public:
-  explicit SimulatedBackend(const backend::Options& options) : cluster_name_(options.cluster) {
+  explicit SimulatedBackend(const backend::Options& options)
+      : cluster_name_(options.cluster), uses_shared_memory_(options.uses_shared_memory) {
     const CallScope call(*monitor_);
     const cluster::Address address =
         cluster::parse_address(options.cluster, "option cluster (SPRAY_CLUSTER)");
@@ -415,6 +416,11 @@ class SimulatedBackend final : public backend::Backend {
     if (reply.error.empty()) {
       address_ = reply.address;
       liveness_ = reply.liveness;
+      if (uses_shared_memory_) {
+        staging_area_ =
+            StagingArea::open_area(reply.staging, address_->cluster_id, address_->client);
+        writes_.set_staging_area(staging_area_.get());
+      }
       channel_->set_liveness(liveness_);
     } else {
       channel_->close();
@@ -528,18 +534,32 @@ class SimulatedBackend final : public backend::Backend {
 
   void apply_placements(const nic::ClientOutput& output) {
     cluster::ByteSpan payload = output.payload;
+    if (staging_area_) {
+      staging_area_->check_sources(output.placements);
+    }
     for (const nic::ClientPlacement& placement : output.placements) {
       const auto entry = regions_.find(placement.key);
-      SPRAY_CHECK(entry != regions_.end() && placement.size <= payload.size());
+      SPRAY_CHECK(entry != regions_.end());
       const std::span<std::byte> memory = entry->second.memory;
       SPRAY_CHECK(placement.offset <= memory.size() &&
                   placement.size <= memory.size() - placement.offset);
-      std::copy_n(payload.data(), placement.size, memory.subspan(placement.offset).data());
-      payload = payload.subspan(placement.size);
+      const std::span destination = memory.subspan(placement.offset, placement.size);
+      if (placement.staging_address != 0) {
+        SPRAY_CHECK(staging_area_ != nullptr);
+        staging_area_->read_payload(placement.staging_address, destination);
+      } else {
+        SPRAY_CHECK(placement.size <= payload.size());
+        std::copy_n(payload.data(), placement.size, destination.data());
+        payload = payload.subspan(placement.size);
+      }
+    }
+    if (staging_area_) {
+      staging_area_->check_sources(output.placements);
     }
   }
 
   std::string cluster_name_;
+  bool uses_shared_memory_;
   std::shared_ptr<ThreadMonitor> monitor_ = ThreadMonitor::acquire_instance();
   std::optional<cluster::Network> network_;  // Its thread stops before any member is destroyed.
   cluster::ChannelPointer channel_;
@@ -554,6 +574,7 @@ class SimulatedBackend final : public backend::Backend {
   cluster::ChannelPointer confirmation_channel_;
   std::unordered_map<spray_key, Region> regions_;
   std::deque<spray_completion> completions_;
+  std::unique_ptr<StagingArea> staging_area_;
   WriteTracker writes_{completions_};
   transport::Counters counters_;
   std::vector<transport::PlaneEvidence> plane_evidence_;

@@ -18,10 +18,17 @@ static_assert(nic::ClientCommand::kHasImmediate == SPRAY_WRITE_WITH_IMMEDIATE &&
 constexpr std::uint64_t kPartSize = nic::ClientCommand::kPartSize;
 static_assert(2 * kPartSize <= kReservedPeerSize);
 
+// The copying for one batch. It delays the client's other messages by about a millisecond.
+constexpr std::uint64_t kMaxStagedBatchSize = std::uint64_t{4} << 20;
+
 }  // namespace
 
 void WriteTracker::add_peer(nic::ClientId client, NicId nic) {
-  peers_[client].nic = nic;
+  if (const auto [entry, is_new] = peers_.try_emplace(client); is_new) {
+    entry->second.nic = nic;
+    entry->second.reads_staging_file =
+        staging_area_ != nullptr && staging_area_->get_file().has_marker(client);
+  }
   nic::ClientId& latest_client = peer_nics_[nic].latest_client;
   if (client > latest_client && latest_client != 0) {
     admit_writes(peers_.at(std::exchange(latest_client, client)));
@@ -118,8 +125,12 @@ WriteBatch WriteTracker::take_batch() {
         batch.payload.size() + batch.commands.size() * sizeof(nic::ClientCommand);
     return kMaxBatchSize - std::min(size, kMaxBatchSize);
   };
-  while (has_upload() && get_free_size() != 0) {
+  for (std::uint64_t budget = kMaxStagedBatchSize;
+       has_upload() && get_free_size() != 0 && budget != 0;) {
     const auto& [write, generation] = uploads_.front();
+    if (stage_upload(budget) && uploaded_size_ != write.size) {
+      break;
+    }
     const std::size_t size = std::min<std::uint64_t>(write.size - uploaded_size_, get_free_size());
     const auto* const source = static_cast<const std::byte*>(write.source) + uploaded_size_;
     batch.payload.insert(batch.payload.end(), source, source + size);
@@ -135,8 +146,12 @@ WriteBatch WriteTracker::take_batch() {
          .immediate = write.immediate,
          .flags = write.flags,
          .remote_offset = write.remote_offset,
-         .size = write.size});
+         .size = write.size,
+         .staging_address = staged_range_.address});
     if (is_complete) {
+      if (Peer& peer = peers_.at(write.peer); peer.reads_staging_file) {
+        peer.posted_ranges.push_back(std::exchange(staged_range_, {}));
+      }
       uploads_.pop_front();
       uploaded_size_ = 0;
     }
@@ -144,11 +159,49 @@ WriteBatch WriteTracker::take_batch() {
   return batch;
 }
 
+bool WriteTracker::stage_upload(std::uint64_t& budget) {
+  const spray_write& write = uploads_.front().request;
+  if (uploaded_size_ == 0 && write.size >= StagingArea::kMinWriteSize &&
+      !nic::ClientCommand::is_part(write.flags) && peers_.at(write.peer).reads_staging_file) {
+    staged_range_ = {staging_area_->allocate_range(write.size), write.size};
+  }
+  if (staged_range_.address == 0) {
+    return false;
+  }
+  const std::uint64_t size = std::min(write.size - uploaded_size_, budget);
+  if (!staging_area_->get_file().write_bytes(
+          staged_range_.address + uploaded_size_,
+          {static_cast<const std::byte*>(write.source) + uploaded_size_, size})) {
+    staging_area_->release_range(std::exchange(staged_range_.address, 0), write.size);
+    uploaded_size_ = 0;
+    return false;
+  }
+  uploaded_size_ += size;
+  budget -= size;
+  return true;
+}
+
+void WriteTracker::release_oldest_range(Peer& peer, bool may_be_read) {
+  const StagedRange range = peer.posted_ranges.front();
+  peer.posted_ranges.pop_front();
+  if (range.address != 0 && may_be_read) {
+    staging_area_->abandon_range(range.size);
+  } else if (range.address != 0) {
+    staging_area_->release_range(range.address, range.size);
+  }
+}
+
 void WriteTracker::handle_completion(const nic::ClientCompletion& completion) {
   const auto entry = peers_.find(completion.peer);
   SPRAY_CHECK(entry != peers_.end() && entry->second.admitted_count != 0);
   Peer& peer = entry->second;
   --peer.admitted_count;
+  // The gateway reports a success or a rejection only after the receiver has confirmed its reads.
+  if (peer.reads_staging_file) {
+    SPRAY_CHECK(!peer.posted_ranges.empty());
+    release_oldest_range(peer, completion.status == SPRAY_WRITE_TIMEOUT ||
+                                   completion.status == SPRAY_WRITE_HOST_CRASHED);
+  }
   const std::uint64_t charged_size = get_charged_size(make_admitted_request(peer, 0).size);
   peer.admitted_size -= charged_size;
   admitted_size_ -= charged_size;
@@ -183,7 +236,13 @@ void WriteTracker::fail_writes() {
   uploads_.clear();
   uploaded_size_ = 0;
   admitted_size_ = 0;
+  if (const StagedRange range = std::exchange(staged_range_, {}); range.address != 0) {
+    staging_area_->release_range(range.address, range.size);
+  }
   for (auto& [client, peer] : peers_) {
+    while (!peer.posted_ranges.empty()) {
+      release_oldest_range(peer, /*may_be_read=*/true);
+    }
     while (!peer.writes.empty()) {
       complete_oldest_write(peer, SPRAY_WRITE_HOST_CRASHED);
     }

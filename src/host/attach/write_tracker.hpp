@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "host/attach/protocol.hpp"
+#include "host/attach/staging_area.hpp"
 
 namespace spray::attach {
 
@@ -16,6 +17,10 @@ class WriteTracker {
  public:
   // Send completions are appended to `completions`, which must outlive the tracker.
   explicit WriteTracker(std::deque<spray_completion>& completions) : completions_(completions) {}
+
+  // Precedes add_peer. Large writes to the peers that read the file then go through `area`, which
+  // must outlive the tracker.
+  void set_staging_area(StagingArea* area) { staging_area_ = area; }
 
   void add_peer(nic::ClientId client, NicId nic);
   [[nodiscard]] bool contains_peer(nic::ClientId client) const { return peers_.contains(client); }
@@ -39,12 +44,19 @@ class WriteTracker {
     std::uint32_t generation;
   };
 
+  struct StagedRange {
+    std::uint64_t address = 0;  // 0 for an uploaded write.
+    std::uint64_t size = 0;
+  };
+
   struct Peer {
     NicId nic = 0;
-    std::uint32_t generation = 0;       // Of new writes.
-    std::uint32_t live_generation = 0;  // Writes of a lower generation are flushed.
-    std::deque<Write> writes;           // Outstanding, oldest first.
-    std::size_t admitted_count = 0;     // A prefix of `writes`: at the NIC or in `uploads_`.
+    bool reads_staging_file = false;
+    std::deque<StagedRange> posted_ranges;  // Of each write at the NIC, if it reads the file.
+    std::uint32_t generation = 0;           // Of new writes.
+    std::uint32_t live_generation = 0;      // Writes of a lower generation are flushed.
+    std::deque<Write> writes;               // Outstanding, oldest first.
+    std::size_t admitted_count = 0;         // A prefix of `writes`: at the NIC or in `uploads_`.
     std::uint64_t admitted_size = 0;
     // These count writes from the peer's first: the completed ones, and up to the last one with
     // high priority that was posted and that was admitted.
@@ -67,6 +79,10 @@ class WriteTracker {
   // Returns what the NIC gets of `peer.writes[index]`: all of it, a part, or the rest.
   static spray_write make_admitted_request(const Peer& peer, std::size_t index);
   void admit_writes(Peer& peer);
+  // Copies up to `budget` more bytes of the first upload, and subtracts them from it. Returns false
+  // if that write goes through the gateway instead.
+  bool stage_upload(std::uint64_t& budget);
+  void release_oldest_range(Peer& peer, bool may_be_read);
   void complete_oldest_write(Peer& peer, spray_write_status status);
 
   std::deque<spray_completion>& completions_;
@@ -74,7 +90,9 @@ class WriteTracker {
   std::unordered_map<NicId, PeerNic> peer_nics_;
   std::uint64_t admitted_size_ = 0;  // Of all peers.
   std::deque<Write> uploads_;
-  std::uint64_t uploaded_size_ = 0;  // Of the first of `uploads_`.
+  std::uint64_t uploaded_size_ = 0;  // Of the first of `uploads_`, like the next.
+  StagedRange staged_range_;
+  StagingArea* staging_area_ = nullptr;
 };
 
 }  // namespace spray::attach

@@ -67,6 +67,8 @@ Options resolve_options(const spray_options& options) {
           {"timeout_ms", "SPRAY_TIMEOUT_MS", 100, kMaxTimeoutMs}, options.timeout_ms, 5000)},
       .send_thread_count = resolve_integer(
           {"send_threads", "SPRAY_SEND_THREADS", 1, kMaxUdpPlaneCount}, 0, kDefaultSendThreadCount),
+      .uses_shared_memory =
+          resolve_integer({"shared_memory", "SPRAY_SHARED_MEMORY", 0, 1}, 0, 1) != 0,
   };
 }
 

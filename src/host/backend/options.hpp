@@ -22,6 +22,7 @@ struct Options {
   std::uint32_t mtu = 0;   // 0: derived from the interfaces.
   std::chrono::milliseconds timeout{0};
   std::uint32_t send_thread_count = 1;
+  bool uses_shared_memory = true;  // With `cluster`.
 };
 
 struct IntegerOption {

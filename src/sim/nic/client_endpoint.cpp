@@ -5,6 +5,7 @@
 
 #include "analysis/metrics/counter_fields.hpp"
 #include "base/hash.hpp"
+#include "sim/nic/payload_parity.hpp"
 #include "sim/workload/address.hpp"
 
 namespace spray::nic {
@@ -25,6 +26,26 @@ std::uint32_t get_part_bit(const ClientCommand& command) {
     return kFirstPartBit;
   }
   return command.flags >> ClientCommand::kPartCountShift != 0 ? kLaterPartBit : 0;
+}
+
+// Extends one of `placements` by `next` if it can. Each staged one costs its client a system call,
+// so the search goes on through the latest of the same write, which arrive in any order.
+bool join_placement(std::vector<ClientPlacement>& placements, const ClientPlacement& next) {
+  const bool is_staged = next.staging_address != 0;
+  const std::size_t count = std::min<std::size_t>(placements.size(), is_staged ? 16 : 1);
+  for (std::size_t age = 1; age <= count; ++age) {
+    ClientPlacement& earlier = placements[placements.size() - age];
+    if (earlier.key != next.key || earlier.source_nic != next.source_nic ||
+        earlier.staging_address !=
+            (is_staged ? next.staging_address + earlier.offset - next.offset : 0)) {
+      return false;
+    }
+    if (earlier.offset + earlier.size == next.offset) {
+      earlier.size += next.size;
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -130,7 +151,7 @@ void ClientEndpoint::apply_command(const ClientCommand& command, bool is_host_cr
 
 void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crashed,
                                 Picoseconds now) {
-  SPRAY_CHECK(uploaded_source_.size() == command.size);
+  SPRAY_CHECK(uploaded_source_.size() == (command.staging_address != 0 ? 0 : command.size));
   if (free_slots_.empty()) {
     free_slots_.push_back(writes_.size());
     writes_.emplace_back();
@@ -159,7 +180,9 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
       {.destination = command.peer_nic,
        .key = command.key ^ compute_key_mask(command.peer, command.peer_nic, now),
        .remote_offset = command.remote_offset,
-       .source_address = workload::kRealPayloadBit | slot << workload::kOffsetBits,
+       .source_address = command.staging_address != 0
+                             ? command.staging_address
+                             : workload::kRealPayloadBit | slot << workload::kOffsetBits,
        .size = command.size,
        .context = slot,
        .immediate = command.immediate,
@@ -263,7 +286,7 @@ transport::MemoryKey ClientEndpoint::resolve_part_key(const transport::PacketHea
 }
 
 void ClientEndpoint::handle_packet(transport::PacketHeader header, transport::Member member,
-                                   std::span<const std::byte> payload, Picoseconds now) {
+                                   const workload::Payload& payload, Picoseconds now) {
   if (!is_answering_) {
     return;
   }
@@ -274,30 +297,35 @@ void ClientEndpoint::handle_packet(transport::PacketHeader header, transport::Me
   header.incarnation &= ~(kClientPacketBit | kFirstPartBit | kLaterPartBit);
   evidence_.count_arrival(header, member);
   const auto place_payload = [&](const transport::PacketHeader& /*header*/,
-                                 transport::Placement placement, std::span<const std::byte> bytes) {
-    const transport::MemoryKey key = header.data.key ^ key_mask_;
+                                 transport::Placement placement, const workload::Payload& content) {
     if (is_first_part) {
-      placed_registrations_[header.source] = registrations_.at(key).number;
+      placed_registrations_[header.source] = registrations_.at(header.data.key ^ key_mask_).number;
     }
-    ClientPlacement* const last = output_.placements.empty() ? nullptr : &output_.placements.back();
-    if (last != nullptr && last->key == key && last->source_nic == header.source &&
-        last->offset + last->size == placement.address) {
-      last->size += placement.size;
-    } else {
-      output_.placements.push_back({placement.address, placement.size, key, header.source});
-    }
-    output_.payload.insert(output_.payload.end(), bytes.begin(), bytes.begin() + placement.size);
+    record_placement(header, placement, content);
   };
   const auto placement = endpoint_.handle_packet(header, member, now);
   if (placement) {
-    SPRAY_CHECK(placement->size == payload.size());
     place_payload(header, *placement, payload);
   }
   if (transport::is_decoder_input(header, member, placement.has_value())) {
-    endpoint_.decode_parity(header, member, {payload, environment_->profile.config.mtu}, now,
-                            std::ref(place_payload));
+    decode_payload_parity(endpoint_, header, member, payload, environment_->profile.config.mtu, now,
+                          place_payload);
   }
   drain_completions();
+}
+
+// The payload of a staged write is synthetic: its source address is its address in the file.
+void ClientEndpoint::record_placement(const transport::PacketHeader& header,
+                                      transport::Placement placement,
+                                      const workload::Payload& payload) {
+  const bool is_staged = (payload.source_address & workload::kRealPayloadBit) == 0;
+  SPRAY_CHECK(payload.bytes.size() == (is_staged ? 0 : placement.size));
+  output_.payload.insert(output_.payload.end(), payload.bytes.begin(), payload.bytes.end());
+  const ClientPlacement next{placement.address, placement.size, header.data.key ^ key_mask_,
+                             header.source, is_staged ? payload.source_address : 0};
+  if (!join_placement(output_.placements, next)) {
+    output_.placements.push_back(next);
+  }
 }
 
 void ClientEndpoint::handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
@@ -335,7 +363,8 @@ bool ClientEndpoint::poll_stripe(Picoseconds now, transport::Stripe& stripe) {
   const bool has_stripe = endpoint_.poll_stripe(now, stripe);
   if (has_stripe) {
     stripe.header.incarnation |= kClientPacketBit;
-    if (transport::is_data_class(stripe.header)) {
+    if (transport::is_data_class(stripe.header) &&
+        (stripe.source_address & workload::kRealPayloadBit) != 0) {
       stripe.header.incarnation |= get_write(stripe.source_address).part_bit;
     }
     evidence_.count_sent_stripe(stripe.header);

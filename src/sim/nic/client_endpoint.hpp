@@ -11,6 +11,7 @@
 #include "sim/nic/client_messages.hpp"
 #include "sim/nic/clocked_endpoint.hpp"
 #include "sim/nic/environment.hpp"
+#include "sim/workload/simulated_memory.hpp"
 #include "transport/endpoint.hpp"
 
 namespace spray::nic {
@@ -41,7 +42,7 @@ class ClientEndpoint {
   }
 
   void handle_packet(transport::PacketHeader header, transport::Member member,
-                     std::span<const std::byte> payload, Picoseconds now);
+                     const workload::Payload& payload, Picoseconds now);
   void handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now);
   void handle_port_backlog(std::uint32_t plane, Picoseconds idle_time);
   void handle_host_crash();
@@ -112,6 +113,8 @@ class ClientEndpoint {
   void complete_write(std::size_t slot, std::uint32_t status);
   [[nodiscard]] const Write& get_write(std::uint64_t source_address) const;
   void drain_completions();
+  void record_placement(const transport::PacketHeader& header, transport::Placement placement,
+                        const workload::Payload& payload);
   // Returns the key with which the transport handles a packet of a split write's later part.
   [[nodiscard]] transport::MemoryKey resolve_part_key(const transport::PacketHeader& header) const;
   [[nodiscard]] bool poll_stripe(Picoseconds now, transport::Stripe& stripe);

@@ -15,7 +15,7 @@ namespace spray::nic {
 // Names one client on one NIC. Never reused while the cluster is served; 0 is none.
 using ClientId = std::uint32_t;
 
-// A NIC holds a copy of each outstanding write's source bytes.
+// A NIC holds a copy of each outstanding write's uploaded bytes.
 inline constexpr std::uint64_t kMaxClientWriteSize = std::uint64_t{1} << 30;
 
 struct ClientCommand {
@@ -42,6 +42,8 @@ struct ClientCommand {
   static constexpr int kPartCountShift = 16;
   static constexpr std::uint64_t kPartSize = std::uint64_t{1} << 20;
 
+  [[nodiscard]] static bool is_part(std::uint32_t flags) { return flags >= kIsFirstPart; }
+
   Kind kind = Kind::kUpload;
   std::uint32_t payload_size = 0;  // The command's share of ClientInput::payload.
   transport::MemoryKey key = 0;
@@ -53,6 +55,9 @@ struct ClientCommand {
   std::uint32_t flags = 0;
   std::uint64_t remote_offset = 0;
   std::uint64_t size = 0;
+  // Of a kPost whose bytes are in the attach::StagingFile, and not uploaded; otherwise 0. The
+  // parts of a split write are always uploaded.
+  std::uint64_t staging_address = 0;
 };
 static_assert(std::has_unique_object_representations_v<ClientCommand>);
 
@@ -70,12 +75,16 @@ struct ClientInput {
   }
 };
 
-// The next `size` bytes of ClientOutput::payload belong at `offset` in the region of `key`.
+// `size` bytes belong at `offset` in the region of `key`: those at `staging_address` or, if that is
+// 0, the next of ClientOutput::payload.
 struct ClientPlacement {
   std::uint64_t offset;
   std::uint64_t size;
   transport::MemoryKey key;
   NicId source_nic;
+  std::uint64_t staging_address = 0;
+
+  [[nodiscard]] bool has_payload() const { return size != 0 && staging_address == 0; }
 };
 
 struct ClientDelivery {

@@ -13,6 +13,7 @@
 #include "sim/nic/client_endpoint.hpp"
 #include "sim/nic/clocked_endpoint.hpp"
 #include "sim/nic/corruption.hpp"
+#include "sim/nic/payload_parity.hpp"
 #include "sim/nic/send_ledger.hpp"
 #include "sim/workload/simulated_memory.hpp"
 #include "sim/workload/source_memory.hpp"
@@ -244,8 +245,9 @@ class BasicSimulatedNic {
                                                         std::uint32_t member_index) const {
     const auto read_source = [&](std::uint64_t offset, std::uint32_t size) {
       const std::uint64_t address = stripe.source_address + offset;
-      return is_client_packet(stripe.header) ? client_->read_payload(address, size)
-                                             : workload::read_source_memory(address, size);
+      return is_client_packet(stripe.header) && has_real_payload(stripe)
+                 ? client_->read_payload(address, size)
+                 : workload::read_source_memory(address, size);
     };
     const std::uint32_t size = transport::get_payload_size(stripe.header, member_index, get_mtu());
     if (!transport::is_parity(stripe.header)) [[likely]] {
@@ -408,7 +410,7 @@ class BasicSimulatedNic {
     const bool is_data = transport::is_data_class(header);
     recorder_->get_evidence_collector().record_arrival(header, member, is_data, now);
     if (is_client_packet(header)) [[unlikely]] {
-      ensure_client_endpoint().handle_packet(header, member, payload.bytes, now);
+      ensure_client_endpoint().handle_packet(header, member, payload, now);
       return;
     }
     if ((member.marks & transport::PacketMarks::kTrimmed) != 0 && is_data) [[unlikely]] {
@@ -451,37 +453,15 @@ class BasicSimulatedNic {
     }
   }
 
-  // The content of a synthetic payload is its source address, so that is what parity must restore.
   [[gnu::noinline]] void decode_parity(const transport::PacketHeader& header,
                                        transport::Member member, const workload::Payload& payload,
                                        Picoseconds now) {
-    const bool is_real = (payload.source_address & workload::kRealPayloadBit) != 0;
-    const std::uint64_t stripe_address =
-        payload.source_address - std::uint64_t{member.index} * get_mtu();
-    std::uint64_t content = transport::is_parity(header) ? 0 : payload.source_address;
-    if (transport::is_parity(header) && !is_real) {
-      transport::visit_parity_row(header, member.index, get_mtu(),
-                                  [&](std::uint64_t offset, std::uint32_t /*size*/) {
-                                    content ^= stripe_address + offset;
-                                  });
-    }
-    const auto place_repair = [&](const transport::PacketHeader& repaired,
-                                  transport::Placement placement,
-                                  std::span<const std::byte> bytes) {
-      std::uint64_t address = stripe_address + transport::get_write_offset(repaired, 0, get_mtu()) -
-                              transport::get_write_offset(header, 0, get_mtu());
-      if (!is_real) {
-        std::memcpy(&address, bytes.data(), sizeof(address));
-      }
-      place_payload(repaired, {0, member.plane, member.marks}, placement,
-                    {address, bytes.first(is_real ? placement.size : 0), /*is_corrupt=*/false},
-                    now);
-    };
-    endpoint_.decode_parity(
-        header, member,
-        is_real ? transport::BlockPayload{payload.bytes, get_mtu()}
-                : transport::BlockPayload{std::as_bytes(std::span(&content, 1)), sizeof(content)},
-        now, std::ref(place_repair));
+    decode_payload_parity(
+        endpoint_, header, member, payload, get_mtu(), now,
+        [&](const transport::PacketHeader& repaired, transport::Placement placement,
+            const workload::Payload& content) {
+          place_payload(repaired, {0, member.plane, member.marks}, placement, content, now);
+        });
   }
 
   // The host is paused or crashed.
