@@ -20,22 +20,21 @@ struct FailureTests {
   std::uint32_t fault_index;
   metrics::Recovery recovery;
   metrics::PaceScore pace;
+  Picoseconds max_recovery_time;
   const ControlResults::FaultResult* control;  // Null if none was run.
-  bool is_recovery_tested;                     // A window after kMaxRecoveryTime was judged.
+  bool is_recovery_tested;                     // A window after `max_recovery_time` was judged.
   bool is_pace_exact;                          // Otherwise its score is a lower bound.
   bool has_other_fault = false;                // Set only if a test fails.
 
-  [[nodiscard]] bool fails_recovery() const {
-    return recovery.duration > metrics::kMaxRecoveryTime;
-  }
+  [[nodiscard]] bool fails_recovery() const { return recovery.duration > max_recovery_time; }
   [[nodiscard]] bool fails_pace() const { return pace.score < kMinPaceScore; }
 
   [[nodiscard]] bool fails_any() const { return fails_recovery() || fails_pace(); }
 
   // These two require a control.
   [[nodiscard]] bool has_worse_recovery() const {
-    return recovery.certain_duration > metrics::kMaxRecoveryTime &&
-           control->isolated_recovery_time <= metrics::kMaxRecoveryTime;
+    return recovery.certain_duration > max_recovery_time &&
+           control->isolated_recovery_time <= max_recovery_time;
   }
   [[nodiscard]] bool has_worse_pace() const {
     const double control_score = control->pace_score.value_or(1.0);
@@ -76,7 +75,7 @@ std::uint32_t find_step(const RunSummary& summary, Picoseconds time) {
 }
 
 // Whether the dip after `failure` can be another fault's, or come from both together. The control
-// has neither. An earlier failure that has ended had its own kMaxRecoveryTime; any other fault can
+// has neither. An earlier failure that has ended had its own recovery time; any other fault can
 // affect the rest of its step, unless it ends before the first write on its links can be posted.
 bool has_other_fault(const RunSummary& summary, const Fault& failure) {
   const std::vector<StepResult>& steps = summary.results.steps;
@@ -97,6 +96,7 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
   // An injected fault ends the judging of earlier ones, which the control could not know.
   const bool has_control =
       summary.control != nullptr && summary.control->faults.size() == faults.size();
+  const Picoseconds max_recovery_time = metrics::get_max_recovery_time(summary.scenario.fabric);
   std::vector<FailureTests> failures;
   for (std::uint32_t index = 0; index < faults.size(); ++index) {
     const metrics::FaultTotals& totals = summary.results.totals.faults.get_value(index);
@@ -112,8 +112,9 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
     FailureTests tests{index,
                        recovery,
                        totals.pace,
+                       max_recovery_time,
                        has_control ? &summary.control->faults[index] : nullptr,
-                       recovery.certain_end > metrics::kMaxRecoveryTime,
+                       recovery.certain_end > max_recovery_time,
                        metrics::has_complete_records(summary.plan)};
     tests.has_other_fault = tests.fails_any() && has_other_fault(summary, faults[index]);
     failures.push_back(tests);
@@ -180,17 +181,22 @@ std::string_view describe_equal_share(const FailureTests& tests) {
              : "";
 }
 
+std::string format_recovery_limit(Picoseconds limit) {
+  return fmt::format("{} us", std::chrono::ceil<std::chrono::microseconds>(limit).count());
+}
+
 std::string describe_untested_failures(std::span<const FailureTests> failures) {
   const auto count = std::ranges::count(failures, Verdict::kNotTested, &FailureTests::get_verdict);
   return count == 0 ? ""
-                    : fmt::format(" {} of the {} failures had no window to judge after 200 us.",
-                                  format_count(count), format_count(failures.size()));
+                    : fmt::format(" {} of the {} failures had no window to judge after {}.",
+                                  format_count(count), format_count(failures.size()),
+                                  format_recovery_limit(failures[0].max_recovery_time));
 }
 
 std::string describe_long_flap(const RunSummary& summary) {
   for (const auto& [index, totals] : summary.results.totals.faults) {
     if (summary.scenario.get_judged_faults()[index].kind == FaultKind::kFlap &&
-        totals.recovery.duration > metrics::kMaxRecoveryTime) {
+        totals.recovery.duration > metrics::get_max_recovery_time(summary.scenario.fabric)) {
       return fmt::format(" The recovery time of fault {} spans its later outages, and is no test.",
                          index);
     }
@@ -234,10 +240,14 @@ metrics::PaceScore get_pace_score(const RunSummary& summary, std::uint32_t fault
 }
 
 PromiseResult judge_failover(const RunSummary& summary) {
-  PromiseResult result{"P3",
-                       "A link, switch or plane failure causes no error, and goodput is back to "
-                       "85% of the surviving capacity within 200 us.",
-                       Verdict::kNotTested, "No link, switch or plane went down under traffic."};
+  const std::string limit_text =
+      format_recovery_limit(metrics::get_max_recovery_time(summary.scenario.fabric));
+  PromiseResult result{
+      "P3",
+      fmt::format("A link, switch or plane failure causes no error, and goodput is back to "
+                  "85% of the surviving capacity within {}.",
+                  limit_text),
+      Verdict::kNotTested, "No link, switch or plane went down under traffic."};
   if (std::ranges::any_of(summary.scenario.faults, [&](const Fault& fault) {
         return (fault.kind == FaultKind::kDown || fault.kind == FaultKind::kFlap) &&
                !metrics::is_judged_failure(fault, summary.scenario.fabric);
@@ -255,22 +265,16 @@ PromiseResult judge_failover(const RunSummary& summary) {
   if (failures.empty()) {
     return result;
   }
-  if (!metrics::has_known_capacity(summary.scenario.fabric) ||
-      std::ranges::any_of(summary.scenario.faults, &Fault::is_in_core_tier)) {
-    result.evidence =
-        "No write failed. The recovery is not judged with oversubscribed cores, a fault of a core "
-        "or its links, or a round trip between pods of over 50 us.";
-    return result;
-  }
   const FailureTests& worst =
       *std::ranges::max_element(failures, {}, &FailureTests::get_severity_key);
   result.verdict = worst.get_verdict();
   const std::string flap_text = describe_long_flap(summary);
   result.has_miss = worst.fails_any() || !flap_text.empty();
   if (result.verdict == Verdict::kNotTested) {
-    result.evidence =
-        "No write failed, but no failure had a window to judge after 200 us: the traffic or the "
-        "failure ended, or another fault started.";
+    result.evidence = fmt::format(
+        "No write failed, but no failure had a window to judge after {}: the traffic or the "
+        "failure ended, or another fault started.",
+        limit_text);
     return result;
   }
   result.evidence = fmt::format(

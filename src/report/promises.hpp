@@ -16,7 +16,7 @@ std::string_view get_verdict_name(Verdict verdict);
 
 struct PromiseResult {
   std::string_view name;
-  std::string_view statement;
+  std::string statement;
   Verdict verdict;
   std::string evidence;
   bool has_miss = false;  // A figure exceeds its limit, whatever the verdict.

@@ -82,10 +82,6 @@ void parse_kind_parameters(const TableReader& table, const FabricConfig& fabric,
     if (fault.target == FaultTarget::kNic) {
       table.throw_error("kind", "does not apply to target nic, which has no other route");
     }
-    if (fault.is_in_core_tier() || fault.has_pod) {
-      table.throw_error("kind",
-                        "with several pods, does not apply to spines, cores and core links");
-    }
     fault.kind = FaultKind::kDown;
     fault.notice = 1s;
     table.read_duration("notice", fault.notice, kMinDuration, kMaxRunTime);

@@ -65,7 +65,9 @@ void Endpoint::handle_control_packet(const PacketHeader& header, Member member, 
       receiver_.announce_paths(nic_, health_, now);
       break;
     case PacketKind::kDemand:
-      if ((header.flags & HeaderFlags::kIsSlot) == 0 || !nic_.profile->orders_exchanges()) {
+      if ((header.flags & HeaderFlags::kIsCoreDemand) != 0 && nic_.profile->paces_cores) {
+        sender_.handle_core_demand(nic_, header, now);
+      } else if ((header.flags & HeaderFlags::kIsSlot) == 0 || !nic_.profile->orders_exchanges()) {
         leaf_arbiter_.handle_packet(nic_, header, now);
       } else if ((header.flags & HeaderFlags::kIsDemandReply) != 0) {
         sender_.handle_slot(nic_, health_, header, now);
@@ -110,8 +112,8 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   if (health_.get_next_deadline() <= now) [[unlikely]] {
     health_.run_deadlines(nic_, now);
   }
-  if (leaf_arbiter_.get_reply_time() <= now) {
-    leaf_arbiter_.send_replies(nic_, now);
+  if (nic_.arbiter_time <= now) [[unlikely]] {
+    run_arbiters(now);
   }
 
   while (const std::optional<HeldProbes::Probe> probe = held_probes_.poll_due_probe(now)) {
@@ -180,6 +182,16 @@ void Endpoint::report_leaf_demands(Picoseconds now) {
                             {sender_.take_leaf_demand(*nic_.profile),
                              receiver_.take_leaf_demand(nic_), sender_.get_remote_backlog()},
                             health_.get_usable_planes(nic_), now);
+}
+
+void Endpoint::run_arbiters(Picoseconds now) {
+  if (leaf_arbiter_.get_reply_time() <= now) {
+    leaf_arbiter_.send_replies(nic_, now);
+  }
+  nic_.arbiter_time = leaf_arbiter_.get_reply_time();
+  if (nic_.profile->paces_cores) {
+    sender_.run_core_timers(nic_, health_, now);
+  }
 }
 
 std::optional<Completion> Endpoint::poll_completion() { return poll_queue(nic_.completions); }

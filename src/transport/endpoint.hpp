@@ -193,6 +193,7 @@ class Endpoint {
   bool run_due_events(Picoseconds now, Stripe& stripe);
   void report_congestion(PacketHeader& header, Picoseconds now);
   [[gnu::noinline]] void report_leaf_demands(Picoseconds now);
+  [[gnu::noinline]] void run_arbiters(Picoseconds now);
   void update_deadline();
   // The same if only the receiver has run.
   void update_receiver_deadline();
@@ -271,9 +272,9 @@ inline bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
 }
 
 [[gnu::always_inline]] inline void Endpoint::update_deadline() {
-  other_deadline_ = std::min({sender_.get_next_timer_time(), sender_.get_next_send_time(),
-                              leaf_arbiter_.get_reply_time(), held_probes_.get_next_deadline(),
-                              health_.get_next_deadline()});
+  other_deadline_ =
+      std::min({sender_.get_next_timer_time(), sender_.get_next_send_time(), nic_.arbiter_time,
+                held_probes_.get_next_deadline(), health_.get_next_deadline()});
   update_receiver_deadline();
 }
 

@@ -29,6 +29,8 @@ struct NicContext {
     return ports.find_earliest_idle_time(planes) > now + profile->round_trip;
   }
 
+  void wake_arbiters(Picoseconds time) { arbiter_time = std::min(arbiter_time, time); }
+
   // Queues a control packet on each of `planes`, and returns its header for the remaining fields.
   PacketHeader& queue_control_packet(PacketKind kind, NicId destination, PlaneMask planes,
                                      std::uint32_t label) {
@@ -97,7 +99,7 @@ struct NicContext {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(up_planes, random_state, control_packets, completions, path_events, counters, ports,
-            leaf_shares, route_observations);
+            leaf_shares, arbiter_time, route_observations);
   }
 
   const Profile* profile;
@@ -111,7 +113,8 @@ struct NicContext {
   RingQueue<RouteObservation> route_observations;
   Counters counters;
   PortPacer ports;
-  ShareFields leaf_shares;  // From the LeafArbiter.
+  ShareFields leaf_shares;            // From the LeafArbiter.
+  Picoseconds arbiter_time = kNever;  // Of the LeafArbiter's replies and the CorePacer.
 };
 
 }  // namespace spray::transport

@@ -35,7 +35,7 @@ enum class PacketKind : std::uint8_t {
   kProbeReply,  // Returns on the probe's route.
   kLossReport,  // To the arbiter of a fabric link: a packet was lost on a route through it.
   kLinkNotice,  // From the arbiter to the NICs of its leaf: the link's state.
-  kDemand,      // To a LeafArbiter or a SlotArbiter, or its reply.
+  kDemand,      // To a LeafArbiter, a CoreArbiter or a SlotArbiter, or its reply.
 };
 
 // Bits of PacketHeader::flags.
@@ -60,7 +60,8 @@ struct HeaderFlags {
   static constexpr std::uint8_t kRequestsHeldReply = 0x20;  // Probe: see HeldProbes.
   static constexpr std::uint8_t kHasLowPriority = 0x10;     // Query, probe, and their replies.
   static constexpr std::uint8_t kIsDemandReply = 0x80;
-  static constexpr std::uint8_t kIsSlot = 0x40;  // Demand: it has SlotFields.
+  static constexpr std::uint8_t kIsSlot = 0x40;        // Demand: it has SlotFields.
+  static constexpr std::uint8_t kIsCoreDemand = 0x08;  // Demand: it is of a CoreArbiter.
   static constexpr std::uint8_t kIsSlotRefused = 0x20;
   static constexpr std::uint8_t kIsRateLimited = 0x20;  // Data: the sender has used up its grant.
   static constexpr std::uint8_t kHasIdleSlot =
@@ -224,6 +225,37 @@ struct ShareFields {
   [[nodiscard]] bool is_granted() const { return plane_count != 0; }
 };
 
+// What some NICs ask of the core links to one other pod, as sums over them.
+struct CoreDemand {
+  float weight;
+  float limited_weight;  // Of those that would use a higher share.
+  float unlimited_rate;  // Of the others, in line rates.
+  float nic_count;
+
+  CoreDemand& operator+=(const CoreDemand& other) {
+    weight += other.weight;
+    limited_weight += other.limited_weight;
+    unlimited_rate += other.unlimited_rate;
+    nic_count += other.nic_count;
+    return *this;
+  }
+};
+
+// How those links are divided. Shares are parts of a NIC's line rate.
+struct CoreLevel {
+  float share_per_weight;  // 0 if there is no demand.
+  float min_weight;        // To which a NIC raises the weight of its next report.
+  float equal_share;       // With which a NIC resumes after a pause.
+};
+
+// Of a report to a CoreArbiter, and of its reply.
+struct CoreFields {
+  std::uint16_t tier;  // A CoreArbiter::Tier.
+  std::uint16_t pod;   // The destination of the traffic.
+  CoreDemand demand;   // A reply has only the weight for which it was computed.
+  CoreLevel level;
+};
+
 // A NIC of a pairwise exchange writes to `peer` in round `round_count`, the last of its first
 // window.
 struct Lookahead {
@@ -247,7 +279,7 @@ struct PacketHeader {
   NicId source;
   NicId destination;
   PlaneMask plane_mask;
-  std::uint16_t label;  // The spine index of a source route, or the entropy value.
+  std::uint16_t label;  // A source route in its RouteLabelFormat, or the entropy value.
   PacketKind kind;
   std::uint8_t flags;
   std::uint32_t incarnation;
@@ -263,6 +295,7 @@ struct PacketHeader {
     DemandFields demands;
     ShareFields shares;
     SlotFields slot;
+    CoreFields core;
   };
 };
 static_assert(sizeof(PacketHeader) == 56);

@@ -101,13 +101,13 @@ void Sender::prefetch_ack_state(PrefetchLevel level, const AckFields& ack) const
 
 void SentStripes::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
   if (level == PrefetchLevel::kQueues) {
-    send_order_.prefetch_slots(0, send_order_.get_size() + turn_count);
+    queues_[0].send_order.prefetch_slots(0, queues_[0].send_order.get_size() + turn_count);
     stripes_.prefetch_free_list();
     prefetch_elements(timers_.get_first_entries(kPrefetchedHeapSize));
   } else if (level == PrefetchLevel::kRecords) {
-    for (std::uint32_t position = 0; position < std::min(2 * turn_count, send_order_.get_size());
-         ++position) {
-      prefetch_object(stripes_[send_order_[position].stripe_id]);
+    for (std::uint32_t position = 0;
+         position < std::min(2 * turn_count, queues_[0].send_order.get_size()); ++position) {
+      prefetch_object(stripes_[queues_[0].send_order[position].stripe_id]);
     }
     for (const auto& timer : timers_.get_first_entries(3)) {
       prefetch_object(stripes_[timer.index]);

@@ -34,6 +34,7 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
   const bool is_source_routed = config.path_label == PathLabel::kSourceRoute;
   if (is_source_routed) {
     label_count = fabric.spine_count;
+    label_format = RouteLabelFormat(fabric);
     // The golden ratio spreads any run of ports, such as one host's, evenly over the spines.
     port_stride = find_golden_stride(label_count);
   }
@@ -50,7 +51,8 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
            fabric.sum_serialization_delays(distance, kHeaderSize);
   };
   round_trip = compute_round_trip(fabric.get_max_distance());
-  local_round_trip = compute_round_trip(Distance::kLeaf);
+  base_round_trips = {compute_round_trip(Distance::kLeaf), compute_round_trip(Distance::kPod),
+                      round_trip};
 
   // Members leave their ports up to a packet time apart, and the last one may be short.
   ack_delay = std::max(std::min(round_trip, drain_time) / 5, 4 * max_packet_time);
@@ -90,6 +92,10 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
     equal_uplink_share = divide(packet_time, slot_time);
   }
 
+  if (grants_rates && fabric.has_pods()) {
+    derive_core_constants();
+  }
+
   if (grants_rates && !paces_uplinks && port_count == kMaxStripeSize) {
     train_length = config.train_length;
   }
@@ -100,6 +106,10 @@ Profile::Profile(const TransportConfig& transport_config, const Topology& fabric
                   port_count * label_count <= kMaxWeighedRouteCount;
 
   single_label_interval = std::max(64 * packet_time, round_trip / 2);
+
+  if (fabric.has_pods()) {
+    derive_pod_profile();
+  }
 }
 
 Profile::Profile(const TransportConfig& transport_config, const HostNetwork& network,
@@ -136,6 +146,51 @@ Profile::Profile(const TransportConfig& transport_config, const HostNetwork& net
   probe_interval = network.max_scheduling_delay;
   plane_probe_interval = probe_interval / 2;
   planes_per_lossy_plane = 2;  // A loss lowers the window of all planes.
+}
+
+void Profile::derive_pod_profile() {
+  const auto profile = std::make_shared<Profile>(*this);
+  profile->round_trip_distance = Distance::kPod;
+  profile->round_trip = profile->plane_probe_interval = get_base_round_trip(Distance::kPod);
+  // The route has two queues fewer.
+  profile->loss_deadline -= round_trip - profile->round_trip + 2 * drain_time;
+  profile->bandwidth_delay_product = packet_rate * convert_to_float(profile->round_trip);
+  profile->max_window -= bandwidth_delay_product - profile->bandwidth_delay_product;
+  pod_profile = profile;
+}
+
+void Profile::derive_core_constants() {
+  const FabricConfig& fabric = topology->get_config();
+  const double pod_port_count =
+      static_cast<double>(topology->get_pod_nic_count()) * port_count / plane_count;
+  const std::uint32_t leaf_count = topology->get_pod_leaf_count();
+  paces_cores = fabric.get_core_capacity() <
+                std::min(pod_port_count, leaf_count * fabric.get_uplink_capacity());
+  if (paces_cores) {
+    equal_core_share = compute_core_capacity(static_cast<float>(pod_port_count)) /
+                       static_cast<float>(pod_port_count);
+    // The reports for all destinations take at most 1/16 of an arbiter's ports.
+    core_report_interval =
+        std::max(2 * get_base_round_trip(Distance::kPod) * std::max((fabric.pod_count - 1) / 3, 1U),
+                 16 * header_time * (fabric.pod_count - 1) *
+                     std::max(fabric.nics_per_leaf, 2 * leaf_count) / port_count);
+  }
+}
+
+// Each sender's packets reach a core link periodically. N such streams at the load u exceed a queue
+// of K packets with a probability of about exp(-2 K (K / N + 1 - u)).
+float Profile::compute_core_capacity(float sender_count) const {
+  constexpr float kExponent = 2.5F;
+  constexpr float kMinIdleShare = 0.015F;  // Drains the queues of a start or a failure.
+  constexpr float kMaxIdleShare = 0.25F;
+  const FabricConfig& fabric = topology->get_config();
+  const float queue_size = std::max(
+      static_cast<float>(fabric.port_buffer_size) / static_cast<float>(config.mtu + kHeaderSize),
+      1.0F);
+  // A hash makes the arrivals random.
+  const float periodicity = paths.retires_links ? queue_size / std::max(sender_count, 1.0F) : 0;
+  return static_cast<float>(fabric.get_core_capacity()) *
+         (1 - std::clamp(kExponent / (2 * queue_size) - periodicity, kMinIdleShare, kMaxIdleShare));
 }
 
 void Profile::derive_common_constants() {

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <array>
+#include <memory>
+
+#include "base/route_label.hpp"
 #include "base/topology.hpp"
 #include "transport/config.hpp"
 #include "transport/gains.hpp"
@@ -54,12 +58,12 @@ struct Profile {
   }
 
   // The round trip without queueing, or 0 if it is unknown.
-  [[nodiscard]] Picoseconds get_base_round_trip(bool is_same_leaf) const {
-    if (!is_fabric()) {
-      return Picoseconds{0};
-    }
-    return is_same_leaf ? local_round_trip : round_trip;
+  [[nodiscard]] Picoseconds get_base_round_trip(Distance distance) const {
+    return base_round_trips[static_cast<std::size_t>(distance)];
   }
+
+  // The part of a pod's core links, in line rates, that `sender_count` NICs can use with few drops.
+  [[nodiscard]] float compute_core_capacity(float sender_count) const;
 
   // Packets in a write of `size` bytes; a 0-byte write has one.
   [[nodiscard]] std::uint32_t count_packets(std::uint64_t size) const {
@@ -68,31 +72,36 @@ struct Profile {
 
   TransportConfig config;
   const Topology* topology = nullptr;  // Null on a host network.
+  // With several pods, a copy whose round trip, window and loss timers are those inside a pod.
+  std::shared_ptr<const Profile> pod_profile;
+  Distance round_trip_distance = Distance::kFabric;  // kPod in that copy only.
   std::uint64_t seed;
   LinkRate link_rate;
   std::uint32_t nic_count = UINT32_MAX;  // Above every id.
   std::uint32_t plane_count;
   std::uint32_t port_count;              // Of one NIC.
   std::uint32_t label_count = 1U << 16;  // The spine count, with source routes.
-  std::uint32_t port_stride = 1;         // Between the scheduled spines of adjacent leaf ports.
-  std::uint32_t stripe_size = 1;         // Members of a full stripe.
-  std::uint32_t turn_stripe_count = 1;   // A connection sends this many before the next is due.
-  std::uint32_t train_length = 1;        // Stripes of a full StripeTrain.
+  RouteLabelFormat label_format;
+  std::uint32_t port_stride = 1;        // Between the scheduled spines of adjacent leaf ports.
+  std::uint32_t stripe_size = 1;        // Members of a full stripe.
+  std::uint32_t turn_stripe_count = 1;  // A connection sends this many before the next is due.
+  std::uint32_t train_length = 1;       // Stripes of a full StripeTrain.
   bool has_trimming = false;
   // Control packets at line rate overflow a port's buffer while it sends one data packet.
   bool has_scarce_control_buffer = false;
   PathTraits paths;            // Of the PathPolicy.
   bool grants_rates = false;   // The CongestionController has receivers pace their senders.
   bool paces_uplinks = false;  // It does, and the leaves are oversubscribed.
+  bool paces_cores = false;    // It does, and the cores are oversubscribed.
   bool sends_parity = false;
   bool weighs_spines = false;  // Source routes are so few that SpineWeights pays.
 
-  Picoseconds packet_time{};       // Serialization of a full data packet.
-  Picoseconds header_time{};       // Serialization of a control packet.
-  Picoseconds send_ahead_time{};   // Port backlog up to which more data is handed over.
-  Picoseconds drain_time{};        // Of one full data queue.
-  Picoseconds round_trip{};        // Of a full packet and its ACK on the longest route, unqueued.
-  Picoseconds local_round_trip{};  // The same inside a leaf.
+  Picoseconds packet_time{};      // Serialization of a full data packet.
+  Picoseconds header_time{};      // Serialization of a control packet.
+  Picoseconds send_ahead_time{};  // Port backlog up to which more data is handed over.
+  Picoseconds drain_time{};       // Of one full data queue.
+  Picoseconds round_trip{};       // Of a full packet and its ACK on the longest route, unqueued.
+  std::array<Picoseconds, 3> base_round_trips{};  // The same for each Distance.
 
   // Loss detection.
   Picoseconds ack_delay{};            // Wait for the rest of a stripe, if the planes are in step.
@@ -119,6 +128,8 @@ struct Profile {
   Picoseconds slot_time{};      // In which a leaf's uplinks carry one packet of each of its ports.
   Picoseconds demand_report_interval{0};   // To the LeafArbiter.
   float equal_uplink_share = 1;            // Of a NIC's line rate.
+  Picoseconds core_report_interval{0};     // To the CoreArbiter.
+  float equal_core_share = 1;              // The same if all NICs of the pod send to other pods.
   std::uint32_t balance_packet_count = 0;  // Reported between two comparisons of the planes.
   float max_weight = 0;  // Backlog, in bytes, beyond which a connection's share is constant.
 
@@ -137,6 +148,8 @@ struct Profile {
 
  private:
   void derive_common_constants();
+  void derive_core_constants();
+  void derive_pod_profile();
 };
 
 }  // namespace spray::transport

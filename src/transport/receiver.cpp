@@ -542,8 +542,9 @@ void Receiver::reserve_retransmission_slot(const NicContext& nic, const PendingA
   if (const std::optional<Picoseconds> delay = retransmission_slots_.reserve_slot(
           profile, static_cast<float>(ack.slot_packet_size * count_bits(ack.trimmed)),
           senders_.get_capacity_share(nic) * profile.byte_rate, now)) {
-    const bool is_same_leaf = profile.get_location(ack.source).leaf == nic.location.leaf;
-    fields.set_slot_delay(*delay + profile.round_trip - profile.get_base_round_trip(is_same_leaf));
+    fields.set_slot_delay(
+        *delay + profile.round_trip -
+        profile.get_base_round_trip(profile.topology->get_distance(nic.id, ack.source)));
   }
 }
 

@@ -35,6 +35,7 @@ struct alignas(16) SendConnection {
   std::uint8_t leaf_plane_count = 0;  // From the latest ACK.
   bool is_in_local_queue : 1 = false;
   bool is_uplink_paced : 1 = false;   // Behind oversubscribed uplinks. Constant.
+  bool is_in_other_pod : 1 = false;   // The peer. Constant.
   bool is_starting : 1 = false;       // In the first burst after an idle period, with no ACK yet.
   bool awaits_first_ack : 1 = false;  // Of an untrimmed stripe, since an idle period.
   bool is_in_retransmission_queue : 1 = false;

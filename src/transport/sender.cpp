@@ -60,6 +60,9 @@ std::uint32_t Sender::post_write(NicContext& nic, const PathHealth& health,
   if (writes_[write_index].spines.stride != 0) {
     train_.record_post(profile, request);
   }
+  if (connection.is_in_other_pod && profile.paces_cores) {
+    core_pacer_.record_post(nic, index, profile.topology->get_pod(connection.paths.leaf), now);
+  }
   update_backlog(index, [&] {
     scheduler_.add_write(
         profile, nic.id, index, request, connection.writes.get_priority(),
@@ -132,6 +135,10 @@ std::uint32_t Sender::open_connection(NicContext& nic, NicId peer) {
   connection.paths.leaf = profile.get_location(peer).leaf;
   connection.next_plane = static_cast<std::uint8_t>(nic.draw_below(profile.plane_count));
   connection.is_uplink_paced = profile.paces_uplinks && connection.paths.leaf != nic.location.leaf;
+  connection.is_in_other_pod =
+      profile.is_fabric() && profile.topology->get_leaf_distance(
+                                 connection.paths.leaf, nic.location.leaf) == Distance::kFabric;
+  connection.paths.is_in_own_pod = profile.pod_profile != nullptr && !connection.is_in_other_pod;
   scheduler_.add_connection();
   congestion_.visit([&](auto& controller) { return controller.add_connection(profile); });
   paths_.visit([&](auto& policy) { return policy.add_connection(nic); });
@@ -227,7 +234,8 @@ std::size_t Sender::get_memory_size() const {
          recovery_.get_stripes().get_memory_size() + detector_.get_memory_size() +
          paths_.get_memory_size() + uplink_balancer_.get_memory_size() +
          congestion_.get_memory_size() + connection_indices_.get_memory_size() +
-         rounds_.get_memory_size() + parity_blocks_.size() * sizeof(ParityBlock);
+         rounds_.get_memory_size() + core_pacer_.get_memory_size() +
+         parity_blocks_.size() * sizeof(ParityBlock);
 }
 
 }  // namespace spray::transport

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "base/key_index.hpp"
 #include "transport/congestion/congestion_controller.hpp"
+#include "transport/congestion/core_pacer.hpp"
 #include "transport/congestion/uplink_balancer.hpp"
 #include "transport/overlap_index.hpp"
 #include "transport/parity/parity_code.hpp"
@@ -18,7 +19,8 @@ namespace spray::transport {
 
 // The sending half of an endpoint. sender.cpp has the life cycle of writes and connections,
 // sender_transmit.cpp the choice of what to send, sender_feedback.cpp ACKs, sender_timers.cpp
-// what happens when they do not come, and sender_uplinks.cpp what an oversubscribed leaf adds.
+// what happens when they do not come, sender_uplinks.cpp what an oversubscribed leaf adds, and
+// sender_cores.cpp what a peer in another pod does.
 class Sender {
  public:
   Sender(const Profile& profile, std::uint32_t first_incarnation)
@@ -83,6 +85,11 @@ class Sender {
     return uplink_pacer_.take_demand(profile);
   }
 
+  // These two require Profile::paces_cores. The first is due at NicContext::arbiter_time.
+  void run_core_timers(NicContext& nic, const PathHealth& health, Picoseconds now);
+  [[gnu::noinline]] void handle_core_demand(NicContext& nic, const PacketHeader& header,
+                                            Picoseconds now);
+
   void prefetch_state(PrefetchLevel level, const LinkDirectory& directory,
                       std::uint32_t turn_count) const;
   void prefetch_ack_state(PrefetchLevel level, const AckFields& ack) const;
@@ -99,7 +106,7 @@ class Sender {
             detour_planes_, detour_connection_index_, congestion_, connections_, writes_,
             scheduler_, retransmission_queue_, local_queue_, recovery_, detector_, paths_,
             uplink_balancer_, uplink_pacer_, connection_indices_, overlaps_, rounds_,
-            parity_blocks_, first_incarnation_, unused_incarnation_, train_);
+            parity_blocks_, first_incarnation_, unused_incarnation_, train_, core_pacer_);
   }
 
  private:
@@ -153,6 +160,11 @@ class Sender {
       if (connections_[connection_index].is_uplink_paced) {
         uplink_pacer_.add_demand(
             sign * scheduler_.get_active_size(connection_index),
+            sign * static_cast<std::int64_t>(scheduler_.get_backlog(connection_index)));
+      }
+      if (connections_[connection_index].is_in_other_pod) [[unlikely]] {
+        core_pacer_.add_backlog(
+            connection_index,
             sign * static_cast<std::int64_t>(scheduler_.get_backlog(connection_index)));
       }
     };
@@ -230,7 +242,7 @@ class Sender {
                  SendOpportunity& opportunity, Stripe& stripe);
   Turn send_stripes(NicContext& nic, const SendPlan& plan, const SendOpportunity& opportunity,
                     Stripe& stripe);
-  [[gnu::noinline]] Turn skip_slots(const NicContext& nic, SendConnection& connection,
+  [[gnu::noinline]] Turn skip_slots(const NicContext& nic, std::uint32_t connection_index,
                                     const Route& route, TurnSize turn_size,
                                     SendOpportunity& opportunity);
   static void idle_unreaching_ports(NicContext& nic, PlaneMask peer_planes,
@@ -242,6 +254,16 @@ class Sender {
   Route select_route(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                      const SentStripe* lost_stripe, bool uses_turn, PortPacer::ReadyPorts ready,
                      Picoseconds now);
+  Route select_policy_route(NicContext& nic, const PathHealth& health, SendConnection& connection,
+                            const RouteRequest& request) {
+    return paths_.visit([&](auto& policy) {
+      const Route route = connection.paths.has_verified_route
+                              ? Route{request.ready.planes, connection.paths.verified_label}
+                              : policy.select_route(nic, health, connection, request);
+      policy.record_route(*nic.profile, request, route);
+      return route;
+    });
+  }
 
   void prepare_routes(const NicContext& nic, const PathHealth& health,
                       std::uint32_t connection_index, const SentStripe* lost_stripe);
@@ -266,10 +288,11 @@ class Sender {
                      Stripe& stripe);
 
   // sender_parity.cpp
-  [[nodiscard]] float get_tail_duration() const;
+  [[nodiscard]] float get_tail_duration(const SendConnection& connection) const;
   [[nodiscard]] std::uint32_t count_parity_rows(const NicContext& nic,
                                                 std::uint32_t connection_index) const;
-  [[nodiscard]] bool is_in_tail(const Profile& profile, float share = 1) const;
+  [[nodiscard]] bool is_in_tail(const Profile& profile, const SendConnection& connection,
+                                float share = 1) const;
   [[gnu::noinline]] void open_parity_block(const NicContext& nic, std::uint32_t connection_index);
   [[nodiscard]] bool has_ended(const ParityBlock& block) const;
   [[gnu::noinline]] bool poll_parity(NicContext& nic, const PathHealth& health, Picoseconds now,
@@ -316,6 +339,16 @@ class Sender {
                                          const SentStripe& stripe, const PacketHeader& header,
                                          MemberOutcomes outcomes, float queueing_delay);
 
+  // sender_cores.cpp
+  [[nodiscard, gnu::noinline]] bool must_wait_for_cores(NicContext& nic,
+                                                        std::uint32_t connection_index,
+                                                        const SendOpportunity& opportunity);
+  [[gnu::noinline]] Route select_core_route(NicContext& nic, const PathHealth& health,
+                                            std::uint32_t connection_index, RouteRequest request);
+  [[gnu::noinline]] void charge_cores(const NicContext& nic, std::uint32_t connection_index,
+                                      const Route& route, float wire_size,
+                                      const SendOpportunity& opportunity);
+
   // prefetch.cpp
   void prefetch_policies(std::uint32_t connection_index) const;
 
@@ -355,6 +388,7 @@ class Sender {
   std::vector<ParityBlock> parity_blocks_;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.
+  CorePacer core_pacer_;
 };
 
 }  // namespace spray::transport

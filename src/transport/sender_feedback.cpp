@@ -81,7 +81,8 @@ void Sender::handle_ack(NicContext& nic, PathHealth& health, const PacketHeader&
       return controller.record_late_arrivals(index, count_bits(ack.arrived));
     });
     detector_.visit([&](auto& detector) {
-      return detector.handle_late_ack(recovery_, *nic.profile, header, was_idle, stall_time, now);
+      return detector.handle_late_ack(recovery_, {nic, health, connection, index, now}, header,
+                                      was_idle, stall_time);
     });
     // On a route slower than the loss deadline, every rejection outlives its stripe's record.
     const auto status = static_cast<WriteStatus>(ack.status);
@@ -112,7 +113,8 @@ void Sender::handle_stripe_ack(NicContext& nic, PathHealth& health, std::uint32_
   const bool is_overtaken =
       stripe.lost != 0 && profile.is_fabric() && earlier_progress_time > stripe.send_time &&
       now - stripe.send_time >
-          ConnectionLiveness::kStallDeadlineCount * recovery_.get_rtt().get_loss_timeout(profile) &&
+          ConnectionLiveness::kStallDeadlineCount *
+              recovery_.get_rtt(connection).get_loss_timeout(context.get_profile()) &&
       get_window_size(profile, stripe.connection_index) < static_cast<float>(profile.stripe_size);
   const LossRecovery::AckResult result = recovery_.measure_ack(
       context, stripe_id, is_overtaken ? omit_lost_arrivals(ack, stripe) : ack);

@@ -9,15 +9,16 @@ constexpr std::uint32_t kPacketsPerRow = 16;
 }  // namespace
 
 // A loss in this time before the end of the data is detected only after that end.
-float Sender::get_tail_duration() const {
-  return 1.5F * convert_to_float(recovery_.get_rtt().get_query_timeout());
+float Sender::get_tail_duration(const SendConnection& connection) const {
+  return 1.5F * convert_to_float(recovery_.get_rtt(connection).get_query_timeout());
 }
 
 // Whether the NIC's backlog is within the last `share` of its tail.
-bool Sender::is_in_tail(const Profile& profile, float share) const {
+bool Sender::is_in_tail(const Profile& profile, const SendConnection& connection,
+                        float share) const {
   return profile.sends_parity &&
          static_cast<float>(scheduler_.get_backlog_sum()) <=
-             share * get_tail_duration() * profile.byte_rate * profile.equal_uplink_share;
+             share * get_tail_duration(connection) * profile.byte_rate * profile.equal_uplink_share;
 }
 
 // For a block of the connection's unsent packets of its current write. 0 if none is due.
@@ -32,7 +33,8 @@ std::uint32_t Sender::count_parity_rows(const NicContext& nic,
   const float window = get_window_size(profile, connection_index);
   if (connection.is_uplink_paced ||
       window < 0.4F * scheduler_.get_share(connection_index) * profile.bandwidth_delay_product) {
-    const float tail_count = window * get_tail_duration() / convert_to_float(profile.round_trip);
+    const float tail_count =
+        window * get_tail_duration(connection) / convert_to_float(profile.round_trip);
     return static_cast<float>(packet_count) <= tail_count ? std::min(budget, packet_count / 32) : 0;
   }
   // A row has the size of the packet with its index, so the rows must end before a short last one.
@@ -49,7 +51,7 @@ void Sender::open_parity_block(const NicContext& nic, std::uint32_t connection_i
       std::min(count_parity_rows(nic, connection_index), kMaxParityRowCount);
   // The short blocks of many peers have denser rows, so only the last of them get any.
   if (row_count == 0 ||
-      !is_in_tail(*nic.profile,
+      !is_in_tail(*nic.profile, connection,
                   static_cast<float>(connection.writes.count_current_packets(writes_)) /
                       static_cast<float>(kPacketsPerRow * row_count))) {
     return;
@@ -114,6 +116,7 @@ bool Sender::poll_parity(NicContext& nic, const PathHealth& health, Picoseconds 
   sent.planes =
       PortPacer::take_in_rotation(route.planes, block->row_count - block->next_row, next_plane);
   sent.label = static_cast<std::uint16_t>(route.label);
+  sent.core_code = route.core_code;
   sent.parity_row_count = DataFields::kIsParity;
   format_stripe(nic, sent, block->next_row, stripe);
   block->next_row = static_cast<std::uint16_t>(block->next_row + count_bits(sent.planes));

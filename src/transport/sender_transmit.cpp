@@ -271,7 +271,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
 
   const std::uint32_t excess_count = count_excess_packets(nic, health, connection);
   SendLimit limit = get_limit(
-      profile, connection_index,
+      connection.paths.get_profile(nic), connection_index,
       std::max(connection.count_window_packets(), excess_count) - excess_count, opportunity.now);
   // A loss and the loss of its retransmission each take another round trip.
   const std::uint32_t sequence_range =
@@ -297,6 +297,10 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
   if (opportunity.wait_end_time > opportunity.now) {
     return Turn::kPaced;
   }
+  if (connection.is_in_other_pod && must_wait_for_cores(nic, connection_index, opportunity))
+      [[unlikely]] {
+    return Turn::kBlocked;
+  }
   if (is_paced && uplink_pacer_.get_next_send_time() > opportunity.now) {
     return Turn::kWaiting;
   }
@@ -320,7 +324,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
                 : 0,
       train_.get_length()};
   if (route.planes == 0) {
-    return skip_slots(nic, connection, route, turn_size, opportunity);
+    return skip_slots(nic, connection_index, route, turn_size, opportunity);
   }
   // A retransmission avoids ports that new data can use.
   if (!is_paced && !follows_fault(lost_stripe) &&
@@ -343,6 +347,7 @@ Sender::Turn Sender::send_stripes(NicContext& nic, const SendPlan& plan,
   sent.incarnation = connection.incarnation;
   sent.planes = take_planes(connection, route.planes, max_count);
   sent.label = static_cast<std::uint16_t>(route.label);
+  sent.core_code = route.core_code;
   const std::uint32_t packet_count = count_bits(sent.planes);
   const std::uint32_t stripe_count =
       turn_size.train_length > 1 && lost_stripe == nullptr && sent.planes == route.planes
@@ -405,7 +410,8 @@ std::uint32_t Sender::count_train_stripes(const Profile& profile, const SendConn
   }
   const QueuedWrite& write = writes_[connection.writes.get_current_index()];
   // A lone packet of a parity block counts as repaired if it has no ACK of its own.
-  if (count_bits(route.planes) == 1 && (write.parity_row_count != 0 || is_in_tail(profile))) {
+  if (count_bits(route.planes) == 1 &&
+      (write.parity_row_count != 0 || is_in_tail(profile, connection))) {
     return 1;
   }
   const bool has_short_packet =
@@ -460,10 +466,14 @@ Route Sender::select_stripe_route(NicContext& nic, const PathHealth& health,
 }
 
 // Accounts for a `route` with no packet.
-Sender::Turn Sender::skip_slots(const NicContext& nic, SendConnection& connection,
+Sender::Turn Sender::skip_slots(const NicContext& nic, std::uint32_t connection_index,
                                 const Route& route, TurnSize turn_size,
                                 SendOpportunity& opportunity) {
+  SendConnection& connection = connections_[connection_index];
   opportunity.ready.planes &= ~route.idle_planes;
+  if (connection.is_in_other_pod) {
+    charge_cores(nic, connection_index, route, 0, opportunity);
+  }
   if (connection.is_uplink_paced) {
     charge_uplinks(nic, connection, route, 0, 0, opportunity);
   }
@@ -604,13 +614,9 @@ Route Sender::select_route(NicContext& nic, const PathHealth& health,
       request.lost_spine = kNoIndex;
     }
   }
-  const Route route = paths_.visit([&](auto& policy) {
-    const Route selected = connection.paths.has_verified_route
-                               ? Route{ready.planes, connection.paths.verified_label}
-                               : policy.select_route(nic, health, connection, request);
-    policy.record_route(profile, request, selected);
-    return selected;
-  });
+  const Route route = connection.is_in_other_pod
+                          ? select_core_route(nic, health, connection_index, request)
+                          : select_policy_route(nic, health, connection, request);
   nic.ports.occupy_ports(route.idle_planes, now, profile.packet_time);
   if (route.planes == 0 && uses_turn) {
     request.spines->advance(profile.label_count);
@@ -631,7 +637,8 @@ void Sender::take_new_packets(NicContext& nic, SentStripe& sent, std::uint32_t p
     std::erase_if(parity_blocks_,
                   [&](const ParityBlock& block) { return block.write_index != sent.write_index; });
   }
-  if (writes_[sent.write_index].parity_row_count == 0 && is_in_tail(*nic.profile)) [[unlikely]] {
+  if (writes_[sent.write_index].parity_row_count == 0 && is_in_tail(*nic.profile, connection))
+      [[unlikely]] {
     open_parity_block(nic, sent.connection_index);
   }
   sent.parity_row_count = writes_[sent.write_index].parity_row_count;
@@ -660,6 +667,9 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
     update_backlog(connection_index,
                    [&] { scheduler_.reduce_backlog(connection_index, wire_size); });
   }
+  if (connection.is_in_other_pod) [[unlikely]] {
+    charge_cores(nic, connection_index, route, wire_size, opportunity);
+  }
   if (connection.is_uplink_paced) {
     wire_size = charge_uplinks(nic, connection, route, header.plane_mask, wire_size, opportunity);
     header.flags |= route.idle_planes != 0 ? HeaderFlags::kHasIdleSlot : std::uint8_t{0};
@@ -676,7 +686,8 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
       .is_starting = connection.is_starting,
       .is_chained = scheduler_.is_chained(connection_index)};
   const GrantUsage usage = congestion_.visit([&](auto& controller) {
-    return controller.record_transmission(profile, connection_index, transmission, opportunity.now);
+    return controller.record_transmission(connection.paths.get_profile(nic), connection_index,
+                                          transmission, opportunity.now);
   });
   header.flags |= usage.is_limited ? HeaderFlags::kIsRateLimited : std::uint8_t{0};
   if (usage.is_finishing && !scheduler_.has_successor(connection_index)) {
@@ -763,7 +774,7 @@ void Sender::format_stripe(NicContext& nic, const SentStripe& sent, std::uint32_
       .source = nic.id,
       .destination = connection.paths.peer,
       .plane_mask = sent.planes,
-      .label = sent.label,
+      .label = profile.label_format.make_label(sent.label, sent.core_code),
       .kind = PacketKind::kData,
       .flags = static_cast<std::uint8_t>(generation | connection.get_priority_flag() |
                                          (write.has_immediate ? HeaderFlags::kHasImmediate : 0U)),

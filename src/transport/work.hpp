@@ -52,6 +52,8 @@ struct DrainedComponent {
   std::uint32_t leaf = kAny;
   std::uint32_t spine = kAny;
   NicId nic = kAny;
+  std::uint32_t pod = kAny;   // Of a spine or a core link, among several.
+  std::uint32_t core = kAny;  // A core or its link also has a spine.
 
   bool operator==(const DrainedComponent&) const = default;
 };

@@ -89,10 +89,12 @@ def add_schedule(generator: random.Random, scenario: Table) -> None:
         fault["at"] = f"{start_ns + offset_ns}ns"
         if fault["target"] == "fabric-link" and generator.random() < 0.5:
             fault |= {"target": "transceiver", "lanes": 1 + (scenario["fabric"]["spines"] > 1)}
-    targets = ["fabric-link", "nic-link", "leaf", "plane"]
+    targets = ["fabric-link", "nic-link", "leaf", "plane", "spine"]
+    if "pods" in scenario["fabric"]:
+        targets += ["core", "core-link"]
     for _ in range(choose((0, 1, 3))):
         drain = {
-            "target": choose(targets if "pods" in scenario["fabric"] else [*targets, "spine"]),
+            "target": choose(targets),
             "kind": "drain",
             "notice": choose(("1ns", "5us", "100us", "1s")),
             "at": f"{start_ns + generator.randrange(200_000) + choose((0, 0, 300 * 10**6))}ns",

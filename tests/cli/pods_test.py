@@ -41,7 +41,6 @@ class PodsTest(CliTestCase):
             (["fabric.cores=0"], "cores"),
             (["fabric.pods=1"], "requires fabric.pods of 2 or more"),
             (["fault.0.core=2"], "core"),
-            (["fault.0.kind=drain"], "with several pods"),
             (["traffic.0.scope=pod", "traffic.0.group_size=3"], "no multiple of group_size = 3"),
         ):
             options = [f"--set={assignment}" for assignment in assignments]
@@ -78,16 +77,18 @@ class PodsTest(CliTestCase):
         self.assertTrue(all(int(row["src"]) // 8 == int(row["dst"]) // 8 for row in rows))
         self.assertEqual(summary["tiers"]["core"]["peak_queue_bytes"], 0)
 
-    def test_failover_is_judged_only_where_the_cores_are_no_bottleneck(self) -> None:
-        traffic = '[[traffic]]\npattern = "permutation"\nsize = "12MB"\n'
-        fault = '[[fault]]\ntarget = "spine"\nkind = "down"\nat = "100us"\nsilent = true\n'
-        for assignment, verdict in (
-            ("fabric.cores=2", "held"),
-            ("fabric.cores=1", "not_tested"),
-            ("fault.0.target=core", "not_tested"),
-        ):
-            summary = self.run_job(FABRIC + traffic + fault, f"--set={assignment}")
-            self.assertEqual(summary["promises"][2]["verdict"], verdict, assignment)
+    def test_delay_of_every_core_adds_to_the_ideal_time(self) -> None:
+        traffic = '[[traffic]]\npattern = "list"\nfile = "writes.csv"\n'
+        fault = '[[fault]]\ntarget = "core"\nkind = "delay"\nextra_delay = "30us"\ncount = 0\n'
+        self.write_file("writes.csv", "src,dst,bytes,start_ns\n0,8,4096,0\n")
+        steps = [
+            self.run_job(FABRIC + traffic + fault, f"--set=fault.0.count={count}")["steps"][0]
+            for count in (0, 15, 16)
+        ]
+        # The data and its ACK each cross two links of a core, unless one core is not delayed.
+        self.assertAlmostEqual(steps[1]["ideal_ns"], steps[0]["ideal_ns"], delta=333)
+        self.assertEqual(steps[2]["ideal_ns"], steps[0]["ideal_ns"] + 4 * 30_000)
+        self.assertTrue(all(step["ideal_ns"] <= step["slowest_ns"] for step in steps))
 
     def test_suspects_name_a_lossy_core_link_and_the_spine_of_one_pod(self) -> None:
         faults = """[[fault]]

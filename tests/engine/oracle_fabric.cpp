@@ -86,7 +86,7 @@ void OracleFabric::schedule_arrival(const Link& link, WholePacket packet, Picose
                                    ? model_->network.select_uplink(
                                          model_->network.hash_flow(header, packet.label), link.leaf,
                                          header.destination, link.plane, all_faults_, time)
-                                   : packet.label);
+                                   : model_->network.label_format.get_spine(packet.label));
   }
   events_->push_event({time, EventKind::kPortArrival, next, packet});
 }

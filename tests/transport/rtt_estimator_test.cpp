@@ -45,9 +45,9 @@ class MinRttEstimatorTest : public NicFixture {
   static constexpr NicId kPeer = 2;
 
   void record_sample(Picoseconds rtt) {
-    if (estimator_.count_sample(peer_, false, convert_to_float(rtt))) {
-      estimator_.start_measurement(get_nic(), peer_, {kPeer, false, 0xff, convert_to_float(rtt)},
-                                   0us);
+    if (estimator_.count_sample(peer_, Distance::kFabric, convert_to_float(rtt))) {
+      estimator_.start_measurement(get_nic(), peer_,
+                                   {kPeer, Distance::kFabric, 0xff, convert_to_float(rtt)}, 0us);
     }
   }
   void answer_probes(std::initializer_list<Picoseconds> rtts) {
@@ -55,10 +55,12 @@ class MinRttEstimatorTest : public NicFixture {
     PacketHeader reply = get_nic().control_packets[0];
     reply.source = kPeer;
     for (const Picoseconds rtt : rtts) {
-      estimator_.handle_probe_reply(get_nic(), peer_, reply, rtt);
+      estimator_.handle_probe_reply(get_nic(), peer_, Distance::kFabric, reply, rtt);
     }
   }
-  [[nodiscard]] double get_min_rtt_us() const { return estimator_.get_min_rtt(peer_, false) / 1e6; }
+  [[nodiscard]] double get_min_rtt_us() const {
+    return estimator_.get_min_rtt(peer_, Distance::kFabric) / 1e6;
+  }
 
  private:
   MinRttEstimator estimator_{get_profile()};

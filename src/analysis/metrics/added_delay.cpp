@@ -1,61 +1,81 @@
 #include "analysis/metrics/added_delay.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <utility>
 
 namespace spray::metrics {
 namespace {
 
-// Whether `fault` covers link `hop` of a path. `end` is the nearer end.
-bool covers_hop(const Fault& fault, const PathEnd& end, int hop) {
-  const FaultDirection direction = hop < 2 ? FaultDirection::kUp : FaultDirection::kDown;
+// Whether `fault` covers `hop` of a path. `end` is the nearer end.
+bool covers_hop(const Fault& fault, const PathEnd& end, fabric::Hop hop) {
+  const FaultDirection direction =
+      fabric::is_upward_hop(hop) ? FaultDirection::kUp : FaultDirection::kDown;
   if (fault.direction != FaultDirection::kBoth && fault.direction != direction) {
     return false;
   }
-  const bool is_fabric_link = hop != 0 && hop != kLastHop;
+  const LinkTier tier = fabric::get_tier(hop);
   switch (fault.target) {
     case FaultTarget::kPlane:
       return true;
     case FaultTarget::kLeaf:
-      return end.leaf == fault.leaf;
+      return tier != LinkTier::kCore && end.leaf == fault.leaf;
     case FaultTarget::kSpine:
-      return is_fabric_link && (!fault.has_pod || end.pod == fault.pod);
+      return tier != LinkTier::kNic && (!fault.has_pod || end.pod == fault.pod);
     case FaultTarget::kCoreLink:
+      return tier == LinkTier::kCore && end.pod == fault.pod;
     case FaultTarget::kCore:
-      return false;
+      return tier == LinkTier::kCore;
     case FaultTarget::kFabricLink:
-      return is_fabric_link && end.leaf == fault.leaf;
+      return tier == LinkTier::kUplink && end.leaf == fault.leaf;
     default:
-      return !is_fabric_link && end.nic == fault.nic;
+      return tier == LinkTier::kNic && end.nic == fault.nic;
   }
+}
+
+// The values of `coordinate` that the faults of `terms` name, if those are all `count`. Otherwise
+// only `count`, which stands for a value with no fault of its own.
+template <typename Term>
+std::set<std::uint32_t> list_candidates(const std::vector<Term>& terms,
+                                        std::uint32_t Fault::*coordinate, auto has_coordinate,
+                                        std::uint32_t count) {
+  std::set<std::uint32_t> values;
+  for (const Term& term : terms) {
+    if (std::invoke(has_coordinate, *term.fault)) {
+      values.insert(term.fault->*coordinate);
+    }
+  }
+  return values.empty() || values.size() < count ? std::set{count} : values;
 }
 
 }  // namespace
 
 int count_covered_links(const Fault& fault, const PathEnd& source, const PathEnd& destination,
-                        bool is_local, int first_hop) {
-  int link_count = 0;
-  for (int hop = first_hop; hop <= kLastHop; ++hop) {
-    const bool is_on_path = !is_local || hop == 0 || hop == kLastHop;
-    link_count += is_on_path && covers_hop(fault, hop < 2 ? source : destination, hop) ? 1 : 0;
-  }
-  return link_count;
+                        Distance distance, fabric::Hop first_hop) {
+  const std::span<const fabric::Hop> hops = fabric::list_hops(Distance::kFabric);
+  return static_cast<int>(
+      std::count_if(std::ranges::find(hops, first_hop), hops.end(), [&](fabric::Hop hop) {
+        return static_cast<int>(fabric::get_tier(hop)) <= static_cast<int>(distance) &&
+               covers_hop(fault, fabric::is_upward_hop(hop) ? source : destination, hop);
+      }));
 }
 
 AddedDelay::AddedDelay(const Topology& topology, const FaultList& delay_faults,
-                       const PathEnd& source, const PathEnd& destination, bool is_local,
+                       const PathEnd& source, const PathEnd& destination, Distance distance,
                        const TransferStart& transfer)
     : spine_count_(topology.get_config().spine_count),
+      core_count_(topology.get_config().core_count),
       planes_(~PlaneMask{0} >> (kMaxPlaneCount - topology.get_config().plane_count)) {
   if (const std::optional<NicId> nic = source.nic ? source.nic : destination.nic) {
     planes_ = topology.get_location(*nic).plane_mask;
   }
   for (const Fault* fault : delay_faults) {
     const bool starts_later = fault->start > transfer.start_time;
-    const int first_hop = starts_later || transfer.ignores_earlier_links ? transfer.hop : 0;
+    const fabric::Hop first_hop =
+        starts_later || transfer.ignores_earlier_links ? transfer.hop : fabric::Hop::kNicToLeaf;
     if (const int link_count =
-            count_covered_links(*fault, source, destination, is_local, first_hop);
+            count_covered_links(*fault, source, destination, distance, first_hop);
         link_count != 0) {
       terms_.push_back({fault, link_count * fault->extra_delay,
                         fault->start + (starts_later ? transfer.packet_duration : Picoseconds{0})});
@@ -68,30 +88,30 @@ AddedDelay::AddedDelay(const Topology& topology, const FaultList& delay_faults,
 AddedDelay::PlaneDelay AddedDelay::compute_plane_delay(std::uint32_t plane, Picoseconds send_time,
                                                        Picoseconds arrival_time) const {
   std::vector<Term> terms;
-  std::set<std::uint32_t> delayed_spines;
-  for (const Term& term : terms_) {
-    const Fault& fault = *term.fault;
-    if (covers_plane(fault, plane) && term.start_time <= send_time && fault.end > arrival_time) {
-      terms.push_back(term);
-      if (is_on_one_spine(fault)) {
-        delayed_spines.insert(fault.spine);
-      }
-    }
-  }
-  if (delayed_spines.size() < spine_count_) {
-    delayed_spines = {spine_count_};  // Stands for a spine with no fault of its own.
-  }
+  std::ranges::copy_if(terms_, std::back_inserter(terms), [&](const Term& term) {
+    return covers_plane(*term.fault, plane) && term.start_time <= send_time &&
+           term.fault->end > arrival_time;
+  });
   PlaneDelay result{.delay = kNever};
-  for (const std::uint32_t spine : delayed_spines) {
-    Picoseconds delay{0};
-    for (const Term& term : terms) {
-      // A packet can wait for the end of a fault.
-      if (!is_on_one_spine(*term.fault) || term.fault->spine == spine) {
-        delay = std::max(delay, std::min(delay + term.delay, term.fault->end - arrival_time));
-        result.start_time = std::max(result.start_time, term.start_time);
+  std::vector<Term> spine_terms;
+  for (const std::uint32_t spine :
+       list_candidates(terms, &Fault::spine, is_on_one_spine, spine_count_)) {
+    spine_terms.clear();
+    std::ranges::copy_if(terms, std::back_inserter(spine_terms), [&](const Term& term) {
+      return !is_on_one_spine(*term.fault) || term.fault->spine == spine;
+    });
+    for (const std::uint32_t core :
+         list_candidates(spine_terms, &Fault::core, &Fault::is_in_core_tier, core_count_)) {
+      Picoseconds delay{0};
+      for (const Term& term : spine_terms) {
+        // A packet can wait for the end of a fault.
+        if (!term.fault->is_in_core_tier() || term.fault->core == core) {
+          delay = std::max(delay, std::min(delay + term.delay, term.fault->end - arrival_time));
+          result.start_time = std::max(result.start_time, term.start_time);
+        }
       }
+      result.delay = std::min(result.delay, delay);
     }
-    result.delay = std::min(result.delay, delay);
   }
   return result;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "analysis/metrics/capacity.hpp"
+#include "sim/fabric/link.hpp"
 
 namespace spray::metrics {
 
@@ -25,21 +26,19 @@ inline bool covers_plane(const Fault& fault, std::uint32_t plane) {
   return fault.target == FaultTarget::kNic || fault.plane == plane;
 }
 inline bool is_on_one_spine(const Fault& fault) {
-  return fault.target == FaultTarget::kSpine || fault.target == FaultTarget::kFabricLink;
+  return fault.target == FaultTarget::kSpine || fault.target == FaultTarget::kFabricLink ||
+         fault.is_in_core_tier();
 }
-// A path between leaves has the links 0 to kLastHop; one inside a leaf, the first and the last.
-// The core links between 1 and 2 are not counted.
-inline constexpr int kLastHop = 3;
 
-// The links, from `first_hop` on, that `fault` covers on a path through its plane and its spine.
+// The links, from `first_hop` on, that `fault` covers on a path through its plane, spine and core.
 int count_covered_links(const Fault& fault, const PathEnd& source, const PathEnd& destination,
-                        bool is_local, int first_hop = 0);
+                        Distance distance, fabric::Hop first_hop = fabric::Hop::kNicToLeaf);
 
 // How the bytes of a transfer can escape a fault that starts after `start_time`: they may have
 // passed the links before `hop`, or be in a transmission of up to `packet_duration`.
 struct TransferStart {
   Picoseconds start_time{0};
-  int hop = 0;
+  fabric::Hop hop = fabric::Hop::kNicToLeaf;
   Picoseconds packet_duration{0};
   bool ignores_earlier_links = false;  // For every fault.
 };
@@ -48,9 +47,9 @@ struct TransferStart {
 // counted from the start of the run.
 class AddedDelay {
  public:
-  // `delay_faults` must all be of that kind. `is_local`: a path can stay inside one leaf.
+  // `delay_faults` must all be of that kind. `distance` is the least of any path.
   AddedDelay(const Topology& topology, const FaultList& delay_faults, const PathEnd& source,
-             const PathEnd& destination, bool is_local, const TransferStart& transfer = {});
+             const PathEnd& destination, Distance distance, const TransferStart& transfer = {});
 
   // How much later than `arrival_time` the last byte of a transfer arrives, if the planes send it
   // at `capacities` during [`start_time`, `finish_time`]. The planes with less delay take over the
@@ -80,6 +79,7 @@ class AddedDelay {
                                                Picoseconds arrival_time) const;
 
   std::uint32_t spine_count_;
+  std::uint32_t core_count_;
   PlaneMask planes_;         // Those that the paths can use.
   std::vector<Term> terms_;  // In descending order of the fault's end.
 };

@@ -178,6 +178,18 @@ PlaneCapacities compute_connection_capacities(const Topology& topology, const Fa
   PlaneCapacities capacities = compute_end(topology, faults, source, FaultDirection::kUp, time);
   limit_capacities(capacities,
                    compute_end(topology, faults, destination, FaultDirection::kDown, time));
+  if (topology.get_distance(source, destination) == Distance::kFabric) {
+    const FabricConfig& fabric = topology.get_config();
+    const double share = (fabric.nic_ports == NicPorts::kOnePlane ? fabric.plane_count : 1.0) /
+                         topology.get_pod_nic_count();
+    for (const auto& [nic, direction] :
+         {std::pair(source, FaultDirection::kUp), std::pair(destination, FaultDirection::kDown)}) {
+      limit_capacities(capacities,
+                       compute_pod_capacities(topology, faults, nic / topology.get_pod_nic_count(),
+                                              direction, time),
+                       share);
+    }
+  }
   return capacities;
 }
 

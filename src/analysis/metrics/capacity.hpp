@@ -48,7 +48,7 @@ PlaneCapacities compute_pod_capacities(const Topology& topology, const FaultList
                                        Picoseconds time);
 
 // The least of the ports at both ends and, between leaves, of one NIC's equal share of each leaf's
-// fabric links.
+// fabric links. Between pods, also of its equal share of each pod's core links.
 PlaneCapacities compute_connection_capacities(const Topology& topology, const FaultList& faults,
                                               NicId source, NicId destination, Picoseconds time);
 

@@ -21,11 +21,12 @@ Picoseconds compute_fault_share(Picoseconds wait, const Fault& fault, const Scen
   if (fault.kind == FaultKind::kDelay) {
     return wait;
   }
+  const LinkTier tier = fault.is_in_core_tier()  ? LinkTier::kCore
+                        : is_on_one_spine(fault) ? LinkTier::kUplink
+                                                 : LinkTier::kNic;
   const double remaining_share =
       static_cast<double>(fault.bits_per_second) /
-      static_cast<double>(
-          scenario.fabric.get_rate(is_on_one_spine(fault) ? LinkTier::kUplink : LinkTier::kNic)
-              .get_bits_per_second());
+      static_cast<double>(scenario.fabric.get_rate(tier).get_bits_per_second());
   return std::chrono::duration_cast<Picoseconds>(wait * std::max(0.0, 1 - remaining_share));
 }
 
@@ -135,11 +136,15 @@ int ChainRecorder::count_route_links(const Fault& fault, const transport::Packet
           ? network_->select_uplink(network_->hash_flow(header, header.label),
                                     context_.topology->get_location(header.source).leaf,
                                     header.destination, plane, {}, Picoseconds{0})
-          : header.label;
-  if (!covers_plane(fault, plane) || (is_on_one_spine(fault) && fault.spine != spine)) {
+          : network_->label_format.get_spine(header.label);
+  if (!covers_plane(fault, plane) || (is_on_one_spine(fault) && fault.spine != spine) ||
+      (fault.is_in_core_tier() &&
+       fault.core != network_->select_core(header, header.label, plane, spine, *source.pod,
+                                           Picoseconds{0}))) {
     return 0;
   }
-  return count_covered_links(fault, source, destination, source.leaf == destination.leaf);
+  return count_covered_links(fault, source, destination,
+                             context_.topology->get_distance(header.source, header.destination));
 }
 
 void ChainRecorder::record_write(const WriteRecord& record) {

@@ -22,8 +22,9 @@ std::pair<PathEnd, PathEnd> get_path_ends(const Topology& topology, const Resour
     case ResourceKind::kLeafDownlinks:
       return {{}, {resource.index, std::nullopt, topology.get_pod(resource.index)}};
     case ResourceKind::kPodUplinks:
+      return {{std::nullopt, std::nullopt, resource.index}, {}};
     case ResourceKind::kPodDownlinks:
-      return {};
+      return {{}, {std::nullopt, std::nullopt, resource.index}};
     default:
       return {make_path_end(topology, resource.index),
               make_path_end(topology, resource.destination)};
@@ -187,7 +188,7 @@ EndTimes ResourceTimeline::add_latency(const Demand& demand, Picoseconds finish_
   const Picoseconds origin = schedule_->step_start;
   delivery += compute_data_delay(demand, finish_time, delivery);
   const Picoseconds ack_delay =
-      AddedDelay(*topology_, delay_faults_, destination, source, demand.distance == Distance::kLeaf)
+      AddedDelay(*topology_, delay_faults_, destination, source, demand.distance)
           .compute_packet_delay(origin + delivery, origin + delivery + ack_latency);
   return {delivery, delivery + ack_latency + ack_delay};
 }
@@ -198,13 +199,11 @@ Picoseconds ResourceTimeline::compute_data_delay(const Demand& demand, Picosecon
   const Picoseconds origin = schedule_->step_start;
   const Picoseconds start = origin + demand.start;
   // The resource's queue can bridge the gap that a delay on an earlier link leaves when it starts.
-  const int hop =
-      static_cast<int>(fabric::is_core_hop(get_hop()) ? fabric::Hop::kSpineToLeaf : get_hop());
-  TransferStart transfer{start, faults_.has_destination_port() ? kLastHop : hop,
+  TransferStart transfer{start,
+                         faults_.has_destination_port() ? fabric::Hop::kLeafToNic : get_hop(),
                          faults_.compute_max_packet_duration()};
   const Picoseconds delay =
-      AddedDelay(*topology_, delay_faults_, source, destination, demand.distance == Distance::kLeaf,
-                 transfer)
+      AddedDelay(*topology_, delay_faults_, source, destination, demand.distance, transfer)
           .compute_transfer_delay(faults_.compute_capacities(faults_.get_faults(), start), start,
                                   origin + finish_time, origin + delivery_time);
   if (get_next_change(faults_.get_faults(), start) > origin + delivery_time + delay) {
@@ -212,8 +211,7 @@ Picoseconds ResourceTimeline::compute_data_delay(const Demand& demand, Picosecon
   }
   // Delayed bytes can meet a higher capacity, so only the last byte's way from here is certain.
   transfer.ignores_earlier_links = true;
-  return AddedDelay(*topology_, delay_faults_, source, destination,
-                    demand.distance == Distance::kLeaf, transfer)
+  return AddedDelay(*topology_, delay_faults_, source, destination, demand.distance, transfer)
       .compute_packet_delay(origin + finish_time, origin + delivery_time);
 }
 

@@ -36,6 +36,7 @@ EvidenceCollector::EvidenceCollector(const metrics::LeafContext& context)
                                                           : transport::PacketMarks::kEcn),
       congestion_epoch_shift_(get_congestion_epoch_shift(context.scenario->fabric)),
       link_count_(context.get_nics().size() + std::max(count_named_spines(*context.scenario), 1U)),
+      label_format_(context.scenario->fabric),
       members_(context),
       context_(context),
       evidence_(make_empty_evidence()) {
@@ -78,12 +79,13 @@ void EvidenceCollector::limit_log_size(PacketLog& log) {
 }
 
 std::uint16_t EvidenceCollector::get_spine(NicId peer, std::uint16_t label) const {
-  return !members_.contains(peer) && label < count_named_spines(*context_.scenario) ? label
+  const std::uint16_t spine = label_format_.get_spine(label);
+  return !members_.contains(peer) && spine < count_named_spines(*context_.scenario) ? spine
                                                                                     : kNoSpine;
 }
 
 std::size_t EvidenceCollector::get_uplink_index(std::uint32_t label) const {
-  return std::min(context_.get_nics().size() + label, link_count_ - 1);
+  return std::min(context_.get_nics().size() + label_format_.get_spine(label), link_count_ - 1);
 }
 
 void EvidenceCollector::count_traffic(NicId nic, NicId peer, std::uint16_t label, PlaneMask planes,

@@ -7,6 +7,7 @@
 
 #include "analysis/metrics/leaf_context.hpp"
 #include "analysis/suspects/evidence.hpp"
+#include "base/route_label.hpp"
 #include "transport/route_observation.hpp"
 
 namespace spray::suspects {
@@ -119,6 +120,7 @@ class EvidenceCollector {
   std::uint8_t congestion_marks_;
   int congestion_epoch_shift_;
   std::size_t link_count_;
+  RouteLabelFormat label_format_;
   metrics::LeafMembers members_;
   metrics::LeafContext context_;
   std::vector<PendingCount> pending_counts_;

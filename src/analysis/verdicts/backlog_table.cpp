@@ -8,12 +8,15 @@
 namespace spray::metrics {
 
 void BacklogTable::add_resource(ResourceKind kind, NicId nic, std::uint32_t excluded_plane) {
-  constexpr std::uint32_t kKindCount = 4;
+  constexpr std::uint32_t kKindCount = 6;
   static_assert(std::uint64_t{kMaxNicCount} * (kMaxPlaneCount + 1) * kKindCount < UINT32_MAX);
+  const bool is_pod = kind == ResourceKind::kPodUplinks || kind == ResourceKind::kPodDownlinks;
   const bool is_nic = kind == ResourceKind::kNicOutbound || kind == ResourceKind::kNicInbound;
-  const std::uint32_t owner = is_nic ? nic : topology_->get_location(nic).leaf;
-  const std::uint32_t key = (owner * (kMaxPlaneCount + 1) + excluded_plane) * kKindCount +
-                            static_cast<std::uint32_t>(kind);
+  const std::uint32_t leaf = topology_->get_location(nic).leaf;
+  const std::uint32_t owner = is_nic ? nic : is_pod ? topology_->get_pod(leaf) : leaf;
+  const std::uint32_t key =
+      (owner * (kMaxPlaneCount + 1) + excluded_plane) * kKindCount +
+      (is_pod ? (kind == ResourceKind::kPodUplinks ? 4 : 5) : static_cast<std::uint32_t>(kind));
   const std::uint32_t* index = resource_indexes_.find(key);
   if (index == nullptr) {
     index = &resource_indexes_.insert(key, static_cast<std::uint32_t>(resources_.size()));
@@ -35,6 +38,10 @@ BacklogTable::Route BacklogTable::add_route(NicId source, NicId destination) {
     if (topology_->get_location(source).leaf != topology_->get_location(destination).leaf) {
       add_resource(ResourceKind::kLeafUplinks, source, excluded_plane);
       add_resource(ResourceKind::kLeafDownlinks, destination, excluded_plane);
+    }
+    if (topology_->get_distance(source, destination) == Distance::kFabric) {
+      add_resource(ResourceKind::kPodUplinks, source, excluded_plane);
+      add_resource(ResourceKind::kPodDownlinks, destination, excluded_plane);
     }
   };
   const auto begin = static_cast<std::uint32_t>(route_resources_.size());

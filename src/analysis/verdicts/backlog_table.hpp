@@ -8,8 +8,9 @@
 
 namespace spray::metrics {
 
-// The unplaced wire bytes on each NIC's ports and each leaf's fabric links, in each direction. For
-// each failed plane, a resource has a second backlog with the connections that lost that plane.
+// The unplaced wire bytes on each NIC's ports, each leaf's fabric links and each pod's core links,
+// in each direction. For each failed plane, a resource has a second backlog with the connections
+// that lost that plane.
 class BacklogTable {
  public:
   // The resources that one connection uses.
@@ -47,7 +48,8 @@ class BacklogTable {
     bool is_active = false;
   };
 
-  // Of the ports of `nic` or the links of its leaf. `excluded_plane` is kMaxPlaneCount for none.
+  // Of the ports of `nic` or the links of its leaf or pod. `excluded_plane` is kMaxPlaneCount for
+  // none.
   void add_resource(ResourceKind kind, NicId nic, std::uint32_t excluded_plane);
 
   const Topology* topology_;

@@ -46,8 +46,8 @@ void FailoverRecorder::update_schedule(Picoseconds time) {
       first_fault_start_ = std::min(first_fault_start_, period.start);
     }
     if (!period.failures.empty() &&
-        std::max(period.start + kMaxRecoveryTime, step_start_) < period.end) {
-      pace_start_ = std::min(pace_start_, period.start + kMaxRecoveryTime);
+        std::max(period.start + period.max_recovery_time, step_start_) < period.end) {
+      pace_start_ = std::min(pace_start_, period.start + period.max_recovery_time);
     }
   }
 }

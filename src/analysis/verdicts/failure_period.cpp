@@ -1,7 +1,6 @@
 #include "analysis/verdicts/failure_period.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace spray::metrics {
@@ -15,18 +14,15 @@ bool is_judged_failure(const Fault& fault, const FabricConfig& fabric) {
   const bool is_in_fabric = fault.target == FaultTarget::kFabricLink ||
                             fault.target == FaultTarget::kSpine || fault.is_in_core_tier();
   return (fabric.nic_ports == NicPorts::kAllPlanes && fabric.plane_count > 1) ||
-         (is_in_fabric && fabric.spine_count > 1);
+         (is_in_fabric && fabric.spine_count > 1) ||
+         (fault.is_in_core_tier() && fabric.core_count > 1);
 }
 
-bool has_known_capacity(const FabricConfig& fabric) {
+Picoseconds get_max_recovery_time(const FabricConfig& fabric) {
+  constexpr Picoseconds kMinLimit = std::chrono::microseconds{200};
   constexpr int kRoundTripCount = 4;
-  const double port_count = static_cast<double>(fabric.get_nic_count()) / fabric.pod_count /
-                            (fabric.nic_ports == NicPorts::kOnePlane ? fabric.plane_count : 1);
-  const double uplink_capacity =
-      std::ceil(port_count / fabric.nics_per_leaf) * fabric.get_uplink_capacity();
-  return !fabric.has_pods() ||
-         (fabric.get_core_capacity() >= uplink_capacity &&
-          kRoundTripCount * fabric.get_unloaded_round_trip() <= kMaxRecoveryTime);
+  return fabric.has_pods() ? std::max(kMinLimit, kRoundTripCount * fabric.get_unloaded_round_trip())
+                           : kMinLimit;
 }
 
 bool covers_traffic(const Fault& fault, const Topology& topology, const workload::TrafficPlan& plan,
@@ -61,7 +57,8 @@ bool covers_traffic(const Fault& fault, const Topology& topology, const workload
     return covers_leaf_traffic(fault.leaf);
   }
   // Each step asks, and would otherwise scan the writes of all leaves.
-  if (fault.target == FaultTarget::kSpine && !plan.has_traffic_between_leaves(topology)) {
+  if ((fault.target == FaultTarget::kSpine || fault.is_in_core_tier()) &&
+      !plan.has_traffic_between_leaves(topology)) {
     return false;
   }
   for (std::uint32_t leaf = 0; leaf < topology.get_leaf_count(); ++leaf) {
@@ -82,11 +79,8 @@ bool has_complete_records(const workload::TrafficPlan& plan) {
 std::vector<FailurePeriod> list_failure_periods(const FaultList& faults,
                                                 const FabricConfig& fabric) {
   std::vector<FailurePeriod> periods;
-  if (!has_known_capacity(fabric) || std::ranges::any_of(faults, &Fault::is_in_core_tier)) {
-    return periods;
-  }
   for (auto fault = faults.begin(); fault != faults.end();) {
-    FailurePeriod period{{}, {}, (*fault)->start, kNever};
+    FailurePeriod period{{}, {}, (*fault)->start, kNever, get_max_recovery_time(fabric)};
     for (; fault != faults.end() && (*fault)->start == period.start; ++fault) {
       period.faults.push_back(*fault);
       if (is_judged_failure(**fault, fabric)) {

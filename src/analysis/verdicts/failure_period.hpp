@@ -9,17 +9,14 @@
 // The limits of promise 3, which faults it covers, and when they are judged.
 namespace spray::metrics {
 
-inline constexpr Picoseconds kMaxRecoveryTime = std::chrono::microseconds{200};
 inline constexpr double kRequiredShare = 0.85;
 inline constexpr std::int64_t kWindowSlotCount = 20;
 
 // Whether `fault` is a `down` or `flap` fault after which every connection keeps a path.
 bool is_judged_failure(const Fault& fault, const FabricConfig& fabric);
 
-// Whether the NICs' ports and the leaves' links alone decide what survives within kMaxRecoveryTime:
-// no core link is a bottleneck, and that time is several round trips. Otherwise, and beside a fault
-// of the core tier, there is no FailurePeriod.
-bool has_known_capacity(const FabricConfig& fabric);
+// 200 us, or with several pods four round trips between them if that is longer.
+Picoseconds get_max_recovery_time(const FabricConfig& fabric);
 
 // Whether `fault` covers a path of any write of `step` whose planned start is before `max_start`.
 bool covers_traffic(const Fault& fault, const Topology& topology, const workload::TrafficPlan& plan,
@@ -36,6 +33,7 @@ struct FailurePeriod {
   FaultList failures;  // Those that are is_judged_failure.
   Picoseconds start;
   Picoseconds end;
+  Picoseconds max_recovery_time;
 };
 
 // `faults` is sorted by start time. The periods are disjoint, and in time order.

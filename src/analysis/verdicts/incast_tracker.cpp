@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "analysis/metrics/path_latency.hpp"
+#include "analysis/verdicts/failure_period.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -137,7 +138,8 @@ class IncastMeter {
         (std::ranges::upper_bound(connection_ends_, stall.start) - connection_ends_.begin());
     const double size = kStallPacketCount * (context_.scenario->transport.mtu + kHeaderSize) *
                         static_cast<double>(std::min(count, std::ssize(receiver_->connections)));
-    return std::max(kMinStallLimit, Picoseconds{static_cast<std::int64_t>(size / rate_)});
+    return std::max({kMinStallLimit, get_max_recovery_time(context_.scenario->fabric),
+                     Picoseconds{static_cast<std::int64_t>(size / rate_)}});
   }
 
   void measure_connection(NicId source, const IncastTracker::Connection& connection,

@@ -144,7 +144,8 @@ class PaceBound {
         }
         if (segment.is_judged) {
           const double slot_count =
-              std::max(drain_time, static_cast<double>(kMinDrainTime.count())) /
+              std::max(drain_time,
+                       static_cast<double>(get_min_drain_time(context_.scenario->fabric).count())) /
               static_cast<double>(kSlotDuration.count());
           windows.judge_slots(slot, next_slot, backlog / slot_count, score);
         }

@@ -32,8 +32,8 @@ PacePeriod::Segment PacePeriod::find_segment(std::int64_t slot) const {
   for (const Fault* flap : flaps) {
     const Picoseconds last_time = std::min(time, flap->end - Picoseconds{1});
     const Picoseconds outage = last_time - (last_time - flap->start) % flap->period;
-    if (time < outage + kMaxRecoveryTime) {
-      return {round_up_to_slot(outage + kMaxRecoveryTime), false};
+    if (time < outage + max_recovery_time) {
+      return {round_up_to_slot(outage + max_recovery_time), false};
     }
     if (outage + flap->period < flap->end) {
       next_outage = std::min(next_outage, outage + flap->period);
@@ -62,7 +62,7 @@ std::vector<PacePeriod> list_pace_periods(const LeafContext& context, std::uint3
            context.scenario->fabric)) {
     std::ranges::copy_if(period.faults, std::back_inserter(flaps), [&](const Fault* fault) {
       return fault->kind == FaultKind::kFlap &&
-             fault->period - fault->down_time >= kMaxRecoveryTime &&
+             fault->period - fault->down_time >= period.max_recovery_time &&
              covers_traffic(*fault, *context.topology, *context.plan, step);
     });
     if (!period.failures.empty() && period.end > start_time) {

@@ -13,8 +13,14 @@
 // The periods and windows of the pace test, as docs/verdicts.md defines them.
 namespace spray::metrics {
 
-inline constexpr Picoseconds kMinDrainTime = std::chrono::microseconds{20};
 inline constexpr std::int64_t kNoSlot = std::numeric_limits<std::int64_t>::max();
+
+// The least time in which a backlog is owed. Between pods, that of a retransmission.
+inline Picoseconds get_min_drain_time(const FabricConfig& fabric) {
+  return std::max<Picoseconds>(std::chrono::microseconds{20}, fabric.has_pods()
+                                                                  ? fabric.get_unloaded_round_trip()
+                                                                  : Picoseconds{0});
+}
 
 // From the post of `write` until its bytes are owed: a round trip, or on slow links the least time
 // in which its first packet can be placed.
@@ -22,7 +28,7 @@ Picoseconds compute_owing_delay(const LeafContext& context, const workload::Plan
 
 // A FailurePeriod with a failure.
 struct PacePeriod : FailurePeriod {
-  // Consecutive slots that are all judged, or all within kMaxRecoveryTime of an outage's start.
+  // Consecutive slots that are all judged, or all within `max_recovery_time` of an outage's start.
   struct Segment {
     std::int64_t end_slot;
     bool is_judged;
@@ -31,7 +37,7 @@ struct PacePeriod : FailurePeriod {
   FaultList flaps;  // Those whose every outage gets its own recovery time.
 
   [[nodiscard]] std::int64_t get_first_slot() const {
-    return round_up_to_slot(start + kMaxRecoveryTime);
+    return round_up_to_slot(start + max_recovery_time);
   }
   // The segment from `slot` on.
   [[nodiscard]] Segment find_segment(std::int64_t slot) const;

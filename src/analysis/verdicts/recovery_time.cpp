@@ -115,7 +115,7 @@ class RecoveryMeter::Receiver {
       }
     }
     if (recovery.certain_end != duration && period.is_replayed &&
-        duration >= kMaxRecoveryTime + kSlotDuration) {
+        duration >= get_max_recovery_time(meter_->context_.scenario->fabric) + kSlotDuration) {
       record_->undecided_windows.push_back({slot_, max_limit / window_scale_});
     }
   }

@@ -30,7 +30,7 @@ class RecoveryMeter {
     FaultIndex faults;
     Picoseconds start;
     std::int64_t last_slot;  // At which a window starts.
-    bool is_replayed;        // By replay_step, from kMaxRecoveryTime on.
+    bool is_replayed;        // By replay_step, from get_max_recovery_time on.
   };
 
   LeafContext context_;

@@ -317,7 +317,8 @@ class StepReplay {
   // The state is constant from `slot` until `end_slot`.
   void judge_slots(std::int64_t slot, std::int64_t end_slot) {
     const double drain_time =
-        std::max(backlogs_->compute_drain_time(), static_cast<double>(kMinDrainTime.count()));
+        std::max(backlogs_->compute_drain_time(),
+                 static_cast<double>(get_min_drain_time(context_.scenario->fabric).count()));
     std::erase_if(active_receivers_, [&](Receiver* receiver) {
       const auto backlog = static_cast<double>(receiver->backlog);
       const double rate =

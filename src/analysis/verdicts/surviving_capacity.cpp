@@ -38,9 +38,17 @@ SurvivingCapacity::Epoch SurvivingCapacity::find_epoch(Picoseconds time) const {
 double SurvivingCapacity::compute_rate(const Epoch& epoch, ResourceKind kind, NicId nic,
                                        PlaneMask excluded_planes) const {
   const bool is_nic = kind == ResourceKind::kNicOutbound || kind == ResourceKind::kNicInbound;
-  const bool is_up = kind == ResourceKind::kNicOutbound || kind == ResourceKind::kLeafUplinks;
-  PlaneCapacities capacities = (is_nic ? compute_port_capacities : compute_leaf_capacities)(
-      *topology_, index_.select_faults(nic, nic), is_nic ? nic : topology_->get_location(nic).leaf,
+  const bool is_pod = kind == ResourceKind::kPodUplinks || kind == ResourceKind::kPodDownlinks;
+  const bool is_up = kind == ResourceKind::kNicOutbound || kind == ResourceKind::kLeafUplinks ||
+                     kind == ResourceKind::kPodUplinks;
+  const std::uint32_t leaf = topology_->get_location(nic).leaf;
+  PlaneCapacities capacities = (is_nic   ? compute_port_capacities
+                                : is_pod ? compute_pod_capacities
+                                         : compute_leaf_capacities)(
+      *topology_, index_.select_faults(nic, nic),
+      is_nic   ? nic
+      : is_pod ? topology_->get_pod(leaf)
+               : leaf,
       is_up ? FaultDirection::kUp : FaultDirection::kDown, epoch.start);
   for (; excluded_planes != 0; excluded_planes &= excluded_planes - 1) {
     capacities[std::countr_zero(excluded_planes)] = 0.0;

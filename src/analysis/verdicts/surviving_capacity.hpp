@@ -30,7 +30,7 @@ class SurvivingCapacity {
   SurvivingCapacity& operator=(const SurvivingCapacity&) = delete;
 
   [[nodiscard]] Epoch find_epoch(Picoseconds time) const;
-  // Of the ports of `nic`, or of the fabric links of its leaf.
+  // Of the ports of `nic`, the fabric links of its leaf, or the core links of its pod.
   [[nodiscard]] double compute_rate(const Epoch& epoch, ResourceKind kind, NicId nic,
                                     PlaneMask excluded_planes) const;
   [[nodiscard]] Connection get_connection(const Epoch& epoch, NicId source, NicId destination);

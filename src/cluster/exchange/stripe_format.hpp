@@ -33,7 +33,10 @@ class StripeFormat {
         first_source_(source_leaf * get_nic_stride(model)),
         first_destination_(destination_leaf * get_nic_stride(model)),
         spine_order_(get_index_width(model.scenario.fabric.spine_count)),
-        label_width_(model.network.has_entropy_labels ? 16 : spine_order_),
+        label_width_(model.network.has_entropy_labels ||
+                             model.network.label_format.get_core_count() != 0
+                         ? 16
+                         : spine_order_),
         plane_width_(get_index_width(model.scenario.fabric.plane_count)),
         time_unit_(std::clamp<std::int64_t>(model.network.header_duration.count(), 1,
                                             1 << kMemberDelayWidth)),
@@ -109,7 +112,7 @@ class StripeFormat {
         .stripe = 0,
         .plane = 0,
         .flags = is_data ? fabric::PacketFlags::kFullSize : fabric::PacketFlags::kControl,
-        .port = header.label};
+        .port = model_.network.label_format.get_spine(header.label)};
     if (stream.transfer_flag(count != member_count || count > transport::kMaxStripeSize ||
                              has_surprise(packets, packet, header.plane_mask))) {
       PlaneMask planes = header.plane_mask;

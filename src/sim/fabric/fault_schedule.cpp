@@ -236,19 +236,19 @@ Picoseconds FaultSchedule::get_next_signal_change(FaultSpan faults, Picoseconds 
   return change == kNever ? kNever : change + delay;
 }
 
-bool FaultSchedule::is_link_drained(std::uint32_t plane, std::uint32_t leaf, std::uint32_t spine,
-                                    Picoseconds time) const {
-  const auto is_drained = [&](std::uint64_t key) {
-    const auto entry = faults_by_target_.find(key);
-    return entry != faults_by_target_.end() &&
-           std::ranges::any_of(entry->second, [&](std::uint32_t index) {
-             const Fault& fault = faults_[index];
-             return fault.notice.count() != 0 && time >= fault.start - fault.notice &&
-                    time < fault.end;
-           });
-  };
-  return is_drained(make_target_key(FaultTarget::kSpine, plane, 0, spine)) ||
-         is_drained(make_target_key(FaultTarget::kFabricLink, plane, leaf, spine));
+bool FaultSchedule::is_link_drained(const Link& link, Picoseconds time) const {
+  // The first keys are those of the plane and, on a fabric link, of its leaf.
+  const auto keys = get_target_keys(link);
+  return std::ranges::any_of(
+      std::span(keys).subspan(is_core_hop(link.hop) ? 1 : 2), [&](std::uint64_t key) {
+        const auto entry = faults_by_target_.find(key);
+        return entry != faults_by_target_.end() &&
+               std::ranges::any_of(entry->second, [&](std::uint32_t index) {
+                 const Fault& fault = faults_[index];
+                 return fault.notice.count() != 0 && time >= fault.start - fault.notice &&
+                        time < fault.end;
+               });
+      });
 }
 
 bool FaultSchedule::preserves_timing(FaultSpan faults) const {

@@ -76,9 +76,9 @@ class FaultSchedule {
   [[nodiscard]] Picoseconds get_next_signal_change(FaultSpan faults, Picoseconds time) const;
 
   [[nodiscard]] bool has_drains() const { return has_drains_; }
-  // Whether `time` is between the notice and the end of a drain of that fabric link or its spine.
-  [[nodiscard]] bool is_link_drained(std::uint32_t plane, std::uint32_t leaf, std::uint32_t spine,
-                                     Picoseconds time) const;
+  // Whether `time` is between the notice and the end of a drain of `link`, which is above a leaf,
+  // or of its spine or core.
+  [[nodiscard]] bool is_link_drained(const Link& link, Picoseconds time) const;
 
   // The fate of a packet of `wire_size` bytes whose transmission on `link` starts at `start`.
   [[nodiscard]] Transmission compute_transmission(FaultSpan faults, const Link& link,

@@ -3,6 +3,8 @@
 #include <bitset>
 #include <utility>
 
+#include "base/error.hpp"
+
 namespace spray::fabric {
 namespace {
 
@@ -35,6 +37,7 @@ Network::Network(const Scenario& scenario, const Topology& fabric_topology,
       config(scenario.fabric),
       mtu(scenario.transport.mtu),
       has_entropy_labels(scenario.transport.path_label == transport::PathLabel::kEntropy),
+      label_format(has_entropy_labels ? RouteLabelFormat() : RouteLabelFormat(config)),
       full_packet_duration(config.link_rate.compute_serialization_delay(mtu + kHeaderSize)),
       header_duration(config.link_rate.compute_serialization_delay(kHeaderSize)),
       max_packet_duration(config.get_min_rate().compute_serialization_delay(mtu + kHeaderSize)),
@@ -53,6 +56,32 @@ Network::Network(const Scenario& scenario, const Topology& fabric_topology,
       watched_targets_(fabric_topology, output.watched_targets, scenario.seed),
       trace_(std::move(trace_options)) {}
 
+bool Network::is_core_drained(std::uint32_t plane, const CoreLink& link, std::uint32_t other_pod,
+                              Picoseconds time) const {
+  return std::ranges::any_of(std::array{link.pod, other_pod}, [&](std::uint32_t pod) {
+    return faults.is_link_drained(
+        make_core_link(topology, Hop::kSpineToCore, plane, {link.spine, pod, link.core}), time);
+  });
+}
+
+bool Network::is_spine_drained(std::uint32_t leaf, std::uint32_t other_leaf, std::uint32_t plane,
+                               std::uint32_t spine, Picoseconds time) const {
+  for (const std::uint32_t end : {leaf, other_leaf}) {
+    if (faults.is_link_drained(make_uplink(topology, Hop::kLeafToSpine, plane, end, spine), time)) {
+      return true;
+    }
+  }
+  if (topology.get_leaf_distance(leaf, other_leaf) != Distance::kFabric) {
+    return false;
+  }
+  std::uint32_t core = 0;
+  while (core < config.core_count && is_core_drained(plane, {spine, topology.get_pod(leaf), core},
+                                                     topology.get_pod(other_leaf), time)) {
+    ++core;
+  }
+  return core == config.core_count;
+}
+
 std::uint32_t Network::select_live_uplink(std::uint64_t hash, std::uint32_t leaf, NicId destination,
                                           std::uint32_t plane, FaultSpan candidate_faults,
                                           Picoseconds time) const {
@@ -65,8 +94,7 @@ std::uint32_t Network::select_live_uplink(std::uint64_t hash, std::uint32_t leaf
   };
   const auto is_drained = [&](std::uint32_t spine) {
     return faults.has_drains() &&
-           (faults.is_link_drained(plane, leaf, spine, time) ||
-            faults.is_link_drained(plane, locate_nic(destination).leaf, spine, time));
+           is_spine_drained(leaf, locate_nic(destination).leaf, plane, spine, time);
   };
   const std::uint32_t first_choice = reduce_to_range(hash, config.spine_count);
   if (!is_drained(first_choice) && std::ranges::none_of(candidate_faults, [&](std::uint32_t index) {
@@ -89,6 +117,10 @@ std::uint32_t Network::select_live_uplink(std::uint64_t hash, std::uint32_t leaf
 std::uint32_t Network::select_core(const transport::PacketHeader& header, std::uint32_t label,
                                    std::uint32_t plane, std::uint32_t spine, std::uint32_t pod,
                                    Picoseconds time) const {
+  if (const std::uint32_t core_code = label_format.get_core_code(label); core_code != 0) {
+    SPRAY_CHECK(core_code <= config.core_count);
+    return core_code - 1;
+  }
   const std::uint64_t hash = sprays_cores_ ? hash_values(hash_flow(header, label) + header.sequence,
                                                          header.words[0] + header.words[1],
                                                          header.words[2] + header.words[3])
@@ -96,7 +128,10 @@ std::uint32_t Network::select_core(const transport::PacketHeader& header, std::u
   const std::uint32_t first_choice = reduce_to_range(hash, config.core_count);
   const auto is_link_down = [&](std::uint32_t core) {
     const Link link = make_core_link(topology, Hop::kSpineToCore, plane, {spine, pod, core});
-    return faults.is_signalled_down(faults.find_signalled_faults(link), time);
+    return faults.is_signalled_down(faults.find_signalled_faults(link), time) ||
+           (faults.has_drains() &&
+            is_core_drained(plane, {spine, pod, core},
+                            header.destination / topology.get_pod_nic_count(), time));
   };
   if (!has_entropy_labels || faults.get_faults().empty() || !is_link_down(first_choice)) {
     return first_choice;

@@ -7,6 +7,7 @@
 
 #include "base/hash.hpp"
 #include "base/instruction_set.hpp"
+#include "base/route_label.hpp"
 #include "base/topology.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/fabric/ecn_marker.hpp"
@@ -60,8 +61,8 @@ class Network {
   }
 
   // The core that a packet with `label` takes from `spine` of `pod` in `plane`, where it arrives at
-  // `time`. An entropy label selects it as it does an uplink. With source routes the whole header
-  // does, so that each spine's stripes are sprayed over its cores.
+  // `time`. An entropy label selects it as it does an uplink. A source route names it.
+  // If it does not, the whole header does, so that each spine's stripes are sprayed over its cores.
   [[nodiscard]] std::uint32_t select_core(const transport::PacketHeader& header,
                                           std::uint32_t label, std::uint32_t plane,
                                           std::uint32_t spine, std::uint32_t pod,
@@ -110,6 +111,7 @@ class Network {
   const FabricConfig config;
   const std::uint32_t mtu;
   const bool has_entropy_labels;
+  const RouteLabelFormat label_format;
   const Picoseconds full_packet_duration;  // These two are of a NIC link.
   const Picoseconds header_duration;
   const Picoseconds max_packet_duration;  // Of a full packet on the slowest tier.
@@ -120,6 +122,13 @@ class Network {
   InstructionSet instruction_set = detect_instruction_set();  // No effect on results.
 
  private:
+  // Whether `link`, or that of its core to `other_pod`, is being drained.
+  [[nodiscard]] bool is_core_drained(std::uint32_t plane, const CoreLink& link,
+                                     std::uint32_t other_pod, Picoseconds time) const;
+  // Whether every route through `spine` between the two leaves is.
+  [[nodiscard]] bool is_spine_drained(std::uint32_t leaf, std::uint32_t other_leaf,
+                                      std::uint32_t plane, std::uint32_t spine,
+                                      Picoseconds time) const;
   [[nodiscard]] std::uint32_t select_live_uplink(std::uint64_t hash, std::uint32_t leaf,
                                                  NicId destination, std::uint32_t plane,
                                                  FaultSpan candidate_faults,

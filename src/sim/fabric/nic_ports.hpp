@@ -165,9 +165,9 @@ inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
   const Network& network = *links.network;
   const NicLocation destination = network.locate_nic(header.destination);
   const bool is_local = destination.leaf == links.leaf;
-  SPRAY_CHECK(
-      (header.plane_mask & ~destination.plane_mask) == 0 &&
-      (header.label < network.config.spine_count || is_local || network.has_entropy_labels));
+  const std::uint16_t spine = network.label_format.get_spine(header.label);
+  SPRAY_CHECK((header.plane_mask & ~destination.plane_mask) == 0 &&
+              (spine < network.config.spine_count || is_local || network.has_entropy_labels));
   const auto member_count = static_cast<std::uint32_t>(std::popcount(header.plane_mask));
   links.counts.sent += member_count;
 
@@ -183,16 +183,15 @@ inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
       transport::is_low_priority(header) ? PacketFlags::kTrimmed : PacketFlags::kControl;
   const unsigned flags = (transport::is_data_class(header) ? 0 : control_class) |
                          (is_traced ? PacketFlags::kTraced : 0);
-  return {
-      .prototype = {.key = network.draw_salt(header.source, request.now),
-                    .stripe = links.stripes.add_stripe(
-                        *request.stripe, is_local ? destination.port : destination.leaf),
-                    .plane = 0,
-                    .flags = static_cast<std::uint8_t>(flags),
-                    .port = static_cast<std::uint16_t>(is_local ? destination.port : header.label)},
-      .ready_time = fetch_stripe(request, network.hardware),
-      .full_size_planes = full_size_planes,
-      .is_local = is_local};
+  return {.prototype = {.key = network.draw_salt(header.source, request.now),
+                        .stripe = links.stripes.add_stripe(
+                            *request.stripe, is_local ? destination.port : destination.leaf),
+                        .plane = 0,
+                        .flags = static_cast<std::uint8_t>(flags),
+                        .port = static_cast<std::uint16_t>(is_local ? destination.port : spine)},
+          .ready_time = fetch_stripe(request, network.hardware),
+          .full_size_planes = full_size_planes,
+          .is_local = is_local};
 }
 
 [[gnu::always_inline]] inline PlaneMask NicPortGroup::send_on_healthy_links(

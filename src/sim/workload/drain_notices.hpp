@@ -30,17 +30,18 @@ class DrainNotices {
     }
     const auto get_coordinate = [&](std::uint32_t Fault::*member) {
       return std::ranges::find(kFaultCoordinates, member, &FaultCoordinate::member)
-                     ->applies_to(fault.target)
+                     ->is_named_in(fault)
                  ? fault.*member
                  : transport::DrainedComponent::kAny;
     };
     const Picoseconds time = std::max(fault.start - fault.notice, Picoseconds{0});
-    notices_.insert(std::ranges::upper_bound(notices_, time, {}, &Notice::time),
-                    {time,
-                     {{fault.plane, get_coordinate(&Fault::leaf), get_coordinate(&Fault::spine),
-                       get_coordinate(&Fault::nic)},
-                      fault.start,
-                      fault.end}});
+    notices_.insert(
+        std::ranges::upper_bound(notices_, time, {}, &Notice::time),
+        {time,
+         {{fault.plane, get_coordinate(&Fault::leaf), get_coordinate(&Fault::spine),
+           get_coordinate(&Fault::nic), get_coordinate(&Fault::pod), get_coordinate(&Fault::core)},
+          fault.start,
+          fault.end}});
   }
 
   [[nodiscard]] bool is_empty() const { return notices_.empty(); }

@@ -84,7 +84,7 @@ void LeafArbiter::apply_shares(NicContext& nic, const ShareFields& shares, Picos
 
 // The reply waits for the reports of NICs that start at the same time. They arrive half a local
 // round trip after the arbiter's own.
-void LeafArbiter::record_report(const NicContext& nic, const Report& report, Picoseconds now) {
+void LeafArbiter::record_report(NicContext& nic, const Report& report, Picoseconds now) {
   const Profile& profile = *nic.profile;
   const auto found = std::ranges::find(reports_, report.nic, &Report::nic);
   const bool is_first =
@@ -92,8 +92,9 @@ void LeafArbiter::record_report(const NicContext& nic, const Report& report, Pic
       std::ranges::none_of(reports_, [&](const Report& other) { return other.expiry_time > now; });
   (found != reports_.end() ? *found : reports_.emplace_back()) = report;
   if (reply_time_ == kNever) {
-    reply_time_ =
-        now + (is_first ? profile.local_round_trip * 3 / 4 : profile.local_round_trip / 8);
+    const Picoseconds round_trip = profile.get_base_round_trip(Distance::kLeaf);
+    reply_time_ = now + (is_first ? round_trip * 3 / 4 : round_trip / 8);
+    nic.wake_arbiters(reply_time_);
   }
 }
 

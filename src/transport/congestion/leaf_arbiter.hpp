@@ -59,7 +59,7 @@ class LeafArbiter {
     }
   };
 
-  void record_report(const NicContext& nic, const Report& report, Picoseconds now);
+  void record_report(NicContext& nic, const Report& report, Picoseconds now);
   void apply_shares(NicContext& nic, const ShareFields& shares, Picoseconds now);
   [[nodiscard]] std::uint32_t count_working_planes(PlaneMask planes) const;
   [[nodiscard]] FlatArray<DemandFields> compute_demands(const Profile& profile) const;

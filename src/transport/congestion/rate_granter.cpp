@@ -45,6 +45,11 @@ void RateGranter::record_stripe(const NicContext& nic, const Entry& entry,
       shares_.get_count() <= 1) {
     controller_.restart(now);
   }
+  if (nic.profile->pod_profile != nullptr &&
+      nic.profile->topology->get_distance(nic.id, header.source) == Distance::kFabric)
+      [[unlikely]] {
+    other_pod_end_time_ = now + nic.profile->loss_deadline;
+  }
   float size = static_cast<float>(count_bits(header.plane_mask)) * packet_size;
   if (get_capacity_share(nic) < port_share_) {
     if (!entry.is_remote) {
@@ -68,7 +73,10 @@ void RateGranter::record_stripe(const NicContext& nic, const Entry& entry,
 
 void RateGranter::record_outcomes(const NicContext& nic, PlaneMask usable_planes,
                                   const Outcomes& outcomes, Picoseconds now) {
-  const Profile& profile = *nic.profile;
+  // The feedback loop has the round trip of the farthest sender.
+  const Profile& profile = nic.profile->pod_profile != nullptr && now >= other_pod_end_time_
+                               ? *nic.profile->pod_profile
+                               : *nic.profile;
   controller_.record_outcomes(outcomes.packet_count, outcomes.marked_count, outcomes.dropped_count);
   if (!controller_.is_update_due(profile, now)) {
     return;

@@ -95,6 +95,7 @@ class RateGranter {
   ShareTable shares_;
   RateController controller_;
   Picoseconds last_arrival_time_ = -kNever / 2;
+  Picoseconds other_pod_end_time_{0};  // Until then, a sender in another pod counts as active.
   std::uint64_t remote_weight_ = 0;
   DeliveryPlanes remote_planes_;
   float long_write_size_ = 0;  // The latest that a long write has advertised.

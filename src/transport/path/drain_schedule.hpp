@@ -48,11 +48,26 @@ class DrainSchedule {
                                    : component.nic == nic;
     });
   }
-  // The same for the route between two leaves through `spine`.
-  [[nodiscard]] PlaneMask find_routes(std::uint32_t leaf, std::uint32_t other_leaf,
-                                      std::uint32_t spine) const {
+  // The same for the route between two leaves through `spine`. A core that no label can name is
+  // left with its spine.
+  [[nodiscard]] PlaneMask find_routes(const Profile& profile, std::uint32_t leaf,
+                                      std::uint32_t other_leaf, std::uint32_t spine) const {
     return find_planes(spine, [&](const DrainedComponent& component) {
-      return component.leaf == kAny || component.leaf == leaf || component.leaf == other_leaf;
+      if (component.pod == kAny && component.core == kAny) {
+        return is_either(component.leaf, leaf, other_leaf);
+      }
+      const std::uint32_t pod = profile.topology->get_pod(leaf);
+      const std::uint32_t other_pod = profile.topology->get_pod(other_leaf);
+      return is_either(component.pod, pod, other_pod) &&
+             (component.core == kAny ||
+              (pod != other_pod && profile.label_format.get_core_count() == 0));
+    });
+  }
+  // The same for one core of `spine` between two pods.
+  [[nodiscard]] PlaneMask find_cores(std::uint32_t pod, std::uint32_t other_pod,
+                                     std::uint32_t spine, std::uint32_t core) const {
+    return find_planes(spine, [&](const DrainedComponent& component) {
+      return component.core == core && is_either(component.pod, pod, other_pod);
     });
   }
 
@@ -66,6 +81,9 @@ class DrainSchedule {
  private:
   static constexpr std::uint32_t kAny = DrainedComponent::kAny;
 
+  static bool is_either(std::uint32_t coordinate, std::uint32_t first, std::uint32_t second) {
+    return coordinate == kAny || coordinate == first || coordinate == second;
+  }
   static std::uint32_t get_spine(const Drain& drain) { return drain.component.spine; }
 
   [[nodiscard]] PlaneMask find_planes(std::uint32_t spine, auto is_match) const {

@@ -112,7 +112,7 @@ PlaneMask PathHealth::find_avoided_links(const NicContext& nic, const PeerPaths&
   if (!table_.may_have_link(label)) {
     return planes;
   }
-  planes |= drains_.find_routes(nic.location.leaf, paths.leaf, label);
+  planes |= drains_.find_routes(*nic.profile, nic.location.leaf, paths.leaf, label);
   visit_links(nic, paths.leaf, label, [&](const Entry& entry) {
     if (entry.health.is_retired() || convert_to_float(entry.health.get_penalty(
                                          get_min_rtt(*nic.profile))) > paths.slack.decode()) {
@@ -202,6 +202,9 @@ void PathHealth::forget_links(NicContext& nic, std::uint32_t plane,
                                   : entry.health.get_state() != ComponentHealth::State::kDown;
     return link.is_port() || link.get_plane() != plane || !is_explained;
   });
+  if (dead_leaf) {
+    cores_.forget_losses(plane);
+  }
   publish_links(nic);
 }
 
@@ -212,6 +215,11 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
   PlaneMask explained_planes = ~nic.up_planes;
   if (paths.leaf != nic.location.leaf) {
     explained_planes |= directory_.find_planes(profile, paths.links, route.label);
+  }
+  if (route.core_code != 0) {
+    explained_planes |= find_retired_cores(
+        nic, {profile.topology->get_pod(paths.leaf), route.label, route.core_code},
+        /*avoids_suspects=*/false, now);
   }
   // So does an outage that has ended since.
   const auto include_entry = [&](const Entry& entry) {
@@ -258,8 +266,12 @@ void PathHealth::record_loss(NicContext& nic, PeerPaths& paths, const SentRoute&
   }
   // Probes and reports about the only route would just add to its load.
   if (has_link && profile.port_count * profile.label_count > 1) {
-    record_failure(nic, Component::make_link(paths.leaf, route.label, route.plane), paths.peer,
-                   is_certain && !is_port_suspect ? Evidence::kLoss : Evidence::kDoubtfulLoss, now);
+    if (const std::optional<Evidence> evidence = record_core_loss(
+            nic, paths, route,
+            is_certain && !is_port_suspect ? Evidence::kLoss : Evidence::kDoubtfulLoss, now)) {
+      record_failure(nic, Component::make_link(paths.leaf, route.label, route.plane), paths.peer,
+                     *evidence, now);
+    }
   }
 }
 
@@ -270,7 +282,10 @@ void PathHealth::record_link_outage(NicContext& nic, const PeerPaths& paths, con
       (nic.up_planes & ~directory_.find_planes(*nic.profile, paths.links, route.label) &
        link.get_plane_bit()) != 0 &&
       route.send_time >= table_.get_health(link).get_change_time()) {
-    record_failure(nic, link, paths.peer, Evidence::kOutage, now);
+    if (const std::optional<Evidence> evidence =
+            record_core_loss(nic, paths, route, Evidence::kOutage, now)) {
+      record_failure(nic, link, paths.peer, *evidence, now);
+    }
   }
 }
 
@@ -285,6 +300,10 @@ void PathHealth::cancel_loss(NicContext& nic, const PeerPaths& paths, const Sent
   if (nic.profile->paths.retires_links && !link.is_local(nic) &&
       !table_.get_health(link).is_healthy()) {
     update_health(nic, link, paths.peer, now, &ComponentHealth::withdraw_failure);
+  }
+  if (route.core_code != 0) {
+    cores_.cancel_loss({nic.profile->topology->get_pod(paths.leaf), route.label, route.core_code},
+                       route.plane);
   }
 }
 
@@ -420,14 +439,15 @@ void PathHealth::handle_probe_reply(NicContext& nic, PeerPaths* paths, const Pac
   apply_answer(Component::make_port(header.source, plane));
   if (profile.paths.retires_links && leaf != nic.location.leaf) {
     unanswered_planes_ &= ~(PlaneMask{1} << plane);
-    apply_answer(Component::make_link(nic.location.leaf, header.label, plane));
-    apply_answer(Component::make_link(leaf, header.label, plane));
+    const std::uint32_t spine = profile.label_format.get_spine(header.label);
+    apply_answer(Component::make_link(nic.location.leaf, spine, plane));
+    apply_answer(Component::make_link(leaf, spine, plane));
   }
   if (paths != nullptr) {
     if (is_route_lossy && profile.port_count > 1) {
       record_port_loss(nic, *paths, plane, now);
     }
-    min_rtt_.handle_probe_reply(nic, paths->rtt, header, now);
+    min_rtt_.handle_probe_reply(nic, paths->rtt, paths->get_distance(nic), header, now);
     record_deliveries(nic, *paths, PlaneMask{1} << plane);
   }
   postpone_probes(nic, plane, rtt, now);
@@ -518,7 +538,8 @@ void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now
                                        component.get_plane(), nic.draw_below(kNoIndex));
   }
   if (target != nic.id && (nic.up_planes & component.get_plane_bit()) != 0) {
-    const std::uint32_t label = component.is_port() ? nic.draw_label() : component.get_spine();
+    const std::uint32_t label =
+        component.is_port() ? nic.draw_label() : select_link_label(nic, component, now);
     for (int count = component.is_port() ? 2 : 1; count != 0; --count) {
       ProbeFields& probe = nic.queue_probe(target, component.get_plane_bit(), label, now).probe;
       if (reply_plane && count == 1) {

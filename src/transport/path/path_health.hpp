@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "transport/path/core_health.hpp"
 #include "transport/path/drain_schedule.hpp"
 #include "transport/path/link_arbiter.hpp"
 #include "transport/path/loss_tester.hpp"
@@ -16,6 +17,7 @@ struct SentRoute {
   std::uint32_t plane;
   std::uint32_t label;
   Picoseconds send_time;
+  std::uint32_t core_code = 0;  // See RouteLabelFormat. `label` is only the spine.
 };
 
 // Decides which routes a NIC uses. It attributes each lost, late or trimmed packet to the narrowest
@@ -74,6 +76,10 @@ class PathHealth {
                ? find_avoided_links(nic, paths, label)
                : 0;
   }
+  // The same for the core of `route`, which goes to another pod. With `avoids_suspects`, a single
+  // loss rules it out.
+  [[nodiscard]] PlaneMask find_retired_cores(const NicContext& nic, const CoreHealth::Route& route,
+                                             bool avoids_suspects, Picoseconds now) const;
   // A random label, whose routes in `planes` are usable unless most are not.
   [[nodiscard]] std::uint16_t draw_usable_label(NicContext& nic, const PeerPaths& paths,
                                                 PlaneMask planes) const;
@@ -113,20 +119,21 @@ class PathHealth {
 
   // In picoseconds. See MinRttEstimator.
   [[nodiscard]] float get_min_rtt(const NicContext& nic, const PeerPaths& paths) const {
-    return min_rtt_.get_min_rtt(paths.rtt, paths.leaf == nic.location.leaf);
+    return min_rtt_.get_min_rtt(paths.rtt, paths.get_distance(nic));
   }
   // Between leaves, and at least the nominal one. On a host network it is a scheduling delay.
   [[nodiscard]] Picoseconds get_min_rtt(const Profile& profile) const {
     return std::max(profile.plane_probe_interval,
-                    Picoseconds{static_cast<std::int64_t>(min_rtt_.get_mean_min_rtt(false))});
+                    Picoseconds{static_cast<std::int64_t>(
+                        min_rtt_.get_mean_min_rtt(profile.round_trip_distance))});
   }
 
   // Most members of a stripe reached the peer with this mean `rtt`, in picoseconds.
   void record_rtt(NicContext& nic, PeerPaths& paths, float rtt, Picoseconds now) {
-    const bool is_same_leaf = paths.leaf == nic.location.leaf;
-    if (min_rtt_.count_sample(paths.rtt, is_same_leaf, rtt)) [[unlikely]] {
+    const Distance distance = paths.get_distance(nic);
+    if (min_rtt_.count_sample(paths.rtt, distance, rtt)) [[unlikely]] {
       const PlaneMask planes = get_usable_planes(paths, get_usable_planes(nic));
-      min_rtt_.start_measurement(nic, paths.rtt, {paths.peer, is_same_leaf, planes, rtt}, now);
+      min_rtt_.start_measurement(nic, paths.rtt, {paths.peer, distance, planes, rtt}, now);
     }
   }
   // Packets on `planes` reached the peer in time.
@@ -208,7 +215,7 @@ class PathHealth {
   [[nodiscard]] const LinkDirectory& get_directory() const { return directory_; }
   [[nodiscard]] std::size_t get_memory_size() const {
     return table_.get_memory_size() + arbiter_.get_memory_size() + tester_.get_memory_size() +
-           directory_.get_memory_size() + drains_.get_memory_size();
+           directory_.get_memory_size() + drains_.get_memory_size() + cores_.get_memory_size();
   }
 
   template <typename Archive>
@@ -217,7 +224,7 @@ class PathHealth {
             last_loss_leaf_, last_symptom_link_, table_, min_rtt_, next_report_time_, arbiter_,
             scan_end_time_, tester_, next_test_time_, tests_peer_ports_, directory_,
             active_end_time_, wake_time_, drains_, scan_time_, steps_, next_scan_packet_count_,
-            next_query_time_, queried_link_, unanswered_planes_);
+            next_query_time_, queried_link_, unanswered_planes_, cores_);
   }
 
  private:
@@ -260,6 +267,13 @@ class PathHealth {
                                        const SentRoute& route);
   void record_failure(NicContext& nic, Component component, NicId probe_target,
                       ComponentHealth::Evidence evidence, Picoseconds now);
+  // Returns what the loss on `route` says of its fabric links: nothing if its core explains it.
+  [[nodiscard]] std::optional<ComponentHealth::Evidence> record_core_loss(
+      const NicContext& nic, const PeerPaths& paths, const SentRoute& route,
+      ComponentHealth::Evidence evidence, Picoseconds now);
+  // A label for a probe of `link`, of another leaf, that avoids the cores that have lost packets.
+  [[nodiscard]] std::uint32_t select_link_label(NicContext& nic, Component link,
+                                                Picoseconds now) const;
   void record_port_loss(NicContext& nic, PeerPaths& paths, std::uint32_t plane, Picoseconds now);
   void forget_links(NicContext& nic, std::uint32_t plane, std::optional<std::uint32_t> dead_leaf,
                     Picoseconds now);
@@ -323,6 +337,7 @@ class PathHealth {
   Picoseconds next_test_time_{0};  // Of a reported link.
   Component last_symptom_link_ = Component::make_link(kNoIndex, 0);
   LinkArbiter arbiter_;
+  CoreHealth cores_;
   // The latest loss was to a peer with few senders. The loss tests of many would fill its port.
   bool tests_peer_ports_ = false;
 };

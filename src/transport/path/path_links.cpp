@@ -280,7 +280,7 @@ void PathHealth::scan_links(NicContext& nic, Picoseconds now) {
     const std::uint64_t earlier_count = probe_count;
     if (profile.paths.retires_links && profile.topology->get_leaf_count() > 1) {
       LinkArbiter::visit_spines(nic, plane, [&](std::uint32_t spine) {
-        if ((drains_.find_routes(leaf, leaf, spine) >> plane & 1) == 0) {
+        if ((drains_.find_routes(profile, leaf, leaf, spine) >> plane & 1) == 0) {
           scan_component(Component::make_link(leaf, spine, plane));
         }
       });

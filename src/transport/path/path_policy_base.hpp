@@ -19,6 +19,7 @@ struct RouteRequest {
   std::uint32_t train_length;  // Stripes that are likely to take the route.
   std::uint64_t paced_stripe_count;  // Through the uplinks of an oversubscribed leaf.
   bool is_congested;
+  bool is_core_paced = false;  // The stripe is, and `paced_stripe_count` counts such stripes.
   Picoseconds now;
 };
 
@@ -27,6 +28,7 @@ struct Route {
   std::uint32_t label;
   PlaneMask idle_planes = 0;     // Ports that skip this slot.
   PlaneMask skipped_planes = 0;  // Ports that skip this label, and are free for the next stripe.
+  std::uint8_t core_code = 0;    // See RouteLabelFormat. `label` is only the spine.
 };
 
 // What the ACK `header` is the first to report about a stripe.

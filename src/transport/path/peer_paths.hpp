@@ -57,6 +57,18 @@ struct PeerPaths {
   bool has_replaced_slow_route : 1 = false;  // The loss timers still allow for that round trip.
   bool has_port_entries : 1 = false;         // In the ComponentTable.
   bool has_many_senders : 1 = false;         // More than kFewSenderCount, by the peer's latest ACK.
+  bool is_in_own_pod : 1 = false;            // Of several. Constant.
+
+  // For the timers of the peer's packets.
+  [[nodiscard]] const Profile& get_profile(const NicContext& nic) const {
+    return is_in_own_pod ? *nic.profile->pod_profile : *nic.profile;
+  }
+  // kFabric stands for the longest, also without pods.
+  [[nodiscard]] Distance get_distance(const NicContext& nic) const {
+    return leaf == nic.location.leaf ? Distance::kLeaf
+           : is_in_own_pod           ? Distance::kPod
+                                     : Distance::kFabric;
+  }
 
   void set_verified_route(std::uint32_t plane, std::uint16_t label, bool is_slow) {
     has_verified_route = true;

@@ -14,7 +14,7 @@ namespace {
 std::uint32_t get_scheduled_spine(const NicContext& nic, const RouteRequest& request,
                                   Picoseconds start_time) {
   const Profile& profile = *nic.profile;
-  const auto slot = profile.paces_uplinks
+  const auto slot = profile.paces_uplinks || request.is_core_paced
                         ? request.paced_stripe_count
                         : static_cast<std::uint64_t>((start_time - nic.ports.get_control_time()) /
                                                      profile.slot_time);
@@ -96,7 +96,7 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
                                               ? select_stripe_ports(nic, connection, request)
                                               : request.ready;
   std::uint32_t scheduled_spine =
-      request.spines != nullptr ? request.spines->get_spine() : kNoIndex;
+      request.spines != nullptr && !request.is_core_paced ? request.spines->get_spine() : kNoIndex;
   if (scheduled_spine == kNoIndex) {
     scheduled_spine = get_scheduled_spine(nic, request, start_time);
   }
@@ -118,6 +118,10 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
       request.train_length);
   if (retired_planes == 0) [[likely]] {
     return {ready_planes, scheduled_spine};
+  }
+  // Another spine would take the load of a lost one to its core links.
+  if (request.is_core_paced && retired_planes != ready_planes) {
+    return {ready_planes ^ retired_planes, scheduled_spine, retired_planes};
   }
   // A NIC with idle slots, such as a sender of an incast, leaves room on every spine.
   if (!profile.paces_uplinks &&

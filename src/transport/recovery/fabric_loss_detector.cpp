@@ -29,8 +29,8 @@ std::uint8_t admit_backoff_query(const SendConnection& connection, SentStripe& s
 // full queue, unless it has measured more.
 Picoseconds get_max_age(const LossRecovery& recovery, const Context& context,
                         const SentStripe& stripe, bool is_nic_idle) {
-  const Profile& profile = *context.nic.profile;
-  const Picoseconds loss_timeout = recovery.get_rtt().get_loss_timeout(profile);
+  const Profile& profile = context.get_profile();
+  const Picoseconds loss_timeout = recovery.get_rtt(context.connection).get_loss_timeout(profile);
   if (!is_nic_idle) {
     return loss_timeout;
   }
@@ -40,8 +40,8 @@ Picoseconds get_max_age(const LossRecovery& recovery, const Context& context,
                                 static_cast<std::uint32_t>(stripe.packet_size.decode()));
   const Picoseconds margin = count_bits(stripe.planes) == 1
                                  ? 2 * profile.packet_time - 4 * saved_time
-                                 : recovery.get_rtt().get_ack_margin();
-  return std::min(std::max(recovery.get_rtt().get_query_timeout(),
+                                 : recovery.get_rtt(context.connection).get_ack_margin();
+  return std::min(std::max(recovery.get_rtt(context.connection).get_query_timeout(),
                            context.health.get_min_rtt(profile) + profile.drain_time + margin),
                   loss_timeout);
 }
@@ -54,7 +54,7 @@ bool has_known_fault(const LossRecovery& recovery, const Context& context) {
 // round trip between leaves has ever been as short as configured.
 bool may_have_undeclared_latency(const LossRecovery& recovery, const Context& context,
                                  const SentStripe& stripe) {
-  const Profile& profile = *context.nic.profile;
+  const Profile& profile = context.get_profile();
   return profile.drain_time < profile.round_trip && recovery.is_nominal_rtt_unconfirmed() &&
          !stripe.has_placed_member && !has_known_fault(recovery, context);
 }
@@ -62,10 +62,10 @@ bool may_have_undeclared_latency(const LossRecovery& recovery, const Context& co
 // The age up to which a packet of the connection is likely to be in a queue.
 Picoseconds estimate_queue_time(const LossRecovery& recovery, const Context& context,
                                 const SenderLoad& load) {
-  const Profile& profile = *context.nic.profile;
-  const Picoseconds queueing_delay = recovery.get_rtt().get_query_timeout() -
+  const Profile& profile = context.get_profile();
+  const Picoseconds queueing_delay = recovery.get_rtt(context.connection).get_query_timeout() -
                                      context.health.get_min_rtt(profile) -
-                                     recovery.get_rtt().get_ack_margin();
+                                     recovery.get_rtt(context.connection).get_ack_margin();
   // Queues that together have exceeded one buffer can grow further.
   return std::min(2 * std::max(load.congestion.flight_time, queueing_delay),
                   std::max(profile.drain_time, queueing_delay * 5 / 4));
@@ -93,7 +93,8 @@ void attribute_stripe_loss(const Context& context, const SentStripe& stripe) {
       context.connection.liveness.last_progress_time > stripe.send_time) {
     visit_planes(stripe.get_planes(stripe.outstanding), [&](std::uint32_t plane) {
       context.health.record_link_outage(context.nic, context.connection.paths,
-                                        {plane, stripe.label, stripe.send_time}, context.now);
+                                        {plane, stripe.label, stripe.send_time, stripe.core_code},
+                                        context.now);
     });
     LossRecovery::report_losses(context, stripe, stripe.outstanding);
   }
@@ -102,7 +103,7 @@ void attribute_stripe_loss(const Context& context, const SentStripe& stripe) {
 // A stripe can wait in a deep buffer for many query timeouts. Queries have priority, and those of
 // an incast's first burst would keep that queue from draining.
 bool admit_early_query(const Context& context, const SentStripe& stripe, const SenderLoad& load) {
-  const Profile& profile = *context.nic.profile;
+  const Profile& profile = context.get_profile();
   const Picoseconds now = context.now;
   const Picoseconds age = now - stripe.send_time;
   if (age >= profile.drain_time || stripe.has_placed_member) {
@@ -131,36 +132,39 @@ void FabricLossDetector::handle_partial_ack(LossRecovery& recovery, const Contex
                                             const AckFields& ack,
                                             const LossRecovery::AckResult& result,
                                             bool is_nic_idle) {
-  const Profile& profile = *context.nic.profile;
+  const Profile& profile = context.get_profile();
   SentStripe& stripe = recovery.get_stripes()[result.stripe_id];
   if (profile.has_trimming && stripe.has_congestion) {
     stripe.has_sibling = false;  // A trimmed sibling skipped the queue that the others wait in.
   } else if (count_bits(ack.placed) >= count_bits(stripe.outstanding)) {
     // A minority would prove nothing: one plane with shorter queues is the likelier cause.
     stripe.has_sibling = true;
-    const Picoseconds timeout =
-        recovery.get_rtt().get_reorder_timeout(result.arrival_time - stripe.send_time) +
-        profile.reorder_margin;
+    const Picoseconds timeout = recovery.get_rtt(context.connection)
+                                    .get_reorder_timeout(result.arrival_time - stripe.send_time) +
+                                profile.reorder_margin;
     recovery.get_stripes().set_timer(
         result.stripe_id,
         stripe.send_time + std::min(timeout, get_max_age(recovery, context, stripe, is_nic_idle)));
   }
 }
 
-void FabricLossDetector::handle_late_ack(LossRecovery& recovery, const Profile& profile,
+void FabricLossDetector::handle_late_ack(LossRecovery& recovery, const Context& context,
                                          const PacketHeader& header, bool was_idle,
-                                         Picoseconds stall_time, Picoseconds now) {
+                                         Picoseconds stall_time) {
+  const Profile& profile = context.get_profile();
+  const Picoseconds now = context.now;
   if (was_idle) {
     return;  // The packets that a slow link still holds after a step have delayed nothing.
   }
   const AckFields& ack = header.ack;
-  const bool is_every_ack_late = ack.arrived != 0 && recovery.get_rtt().lacks_samples(profile, now);
+  const bool is_every_ack_late =
+      ack.arrived != 0 && recovery.get_rtt(context.connection).lacks_samples(profile, now);
   if (is_every_ack_late || ack.trimmed != 0 ||
       (stall_time > profile.loss_deadline && (header.flags & HeaderFlags::kHasNewBytes) != 0)) {
     // A deadline that expires before the ACKs come leaves the sender without round-trip samples
     // and congestion reports, and its retransmissions then keep the queues full.
-    recovery.get_rtt().back_off(profile, now, is_every_ack_late);
-    recovery.update_expiry_age();
+    recovery.get_rtt(context.connection).back_off(profile, now, is_every_ack_late);
+    recovery.update_expiry_age(context.connection);
   }
 }
 
@@ -169,9 +173,9 @@ TimeoutResult FabricLossDetector::handle_stripe_timeout(LossRecovery& recovery,
                                                         std::uint32_t stripe_id,
                                                         const SenderLoad& load) {
   const auto& [nic, health, connection, connection_index, now] = context;
-  const Profile& profile = *nic.profile;
+  const Profile& profile = context.get_profile();
   const SentStripe& stripe = recovery.get_stripes()[stripe_id];
-  const Picoseconds loss_timeout = recovery.get_rtt().get_loss_timeout(profile);
+  const Picoseconds loss_timeout = recovery.get_rtt(context.connection).get_loss_timeout(profile);
   // A stripe that was never queried is asked about first, even past the loss timeout: the endpoint
   // itself may have been paused.
   const Picoseconds age = now - stripe.send_time - stripe.timer_jitter * profile.packet_time;
@@ -187,7 +191,8 @@ TimeoutResult FabricLossDetector::handle_stripe_timeout(LossRecovery& recovery,
   // margin covers a small change.
   if (const Picoseconds due_time =
           stripe.send_time +
-          std::min(convert_to_duration(stripe.first_rtt) + recovery.get_rtt().get_reorder_window() +
+          std::min(convert_to_duration(stripe.first_rtt) +
+                       recovery.get_rtt(context.connection).get_reorder_window() +
                        profile.ack_delay,
                    get_max_age(recovery, context, stripe, load.is_nic_idle));
       stripe.has_sibling && due_time > now) {
@@ -218,11 +223,12 @@ void FabricLossDetector::route_query(const Context& context, const SentStripe& /
 bool FabricLossDetector::is_retransmission_due(const LossRecovery& recovery, const Context& context,
                                                const SentStripe& stripe,
                                                const SenderLoad& load) const {
-  const Profile& profile = *context.nic.profile;
+  const Profile& profile = context.get_profile();
   const Picoseconds stall_time = context.connection.liveness.get_stall_time(context.now);
   const Picoseconds age = context.now - stripe.send_time;
   return stall_time >= profile.config.timeout * 5 / 4 &&
-         age >= std::max(stall_time / 2, 2 * recovery.get_rtt().get_query_timeout()) &&
+         age >= std::max(stall_time / 2,
+                         2 * recovery.get_rtt(context.connection).get_query_timeout()) &&
          (prober_.has_outage_since(stripe.send_time) || stripe.has_placed_member ||
           has_known_fault(recovery, context) || !profile.grants_rates ||
           age >= estimate_queue_time(recovery, context, load));
@@ -235,17 +241,18 @@ TimeoutResult FabricLossDetector::handle_overdue_stripe(LossRecovery& recovery,
                                                         std::uint32_t stripe_id,
                                                         const SenderLoad& load) {
   const auto& [nic, health, connection, connection_index, now] = context;
-  const Profile& profile = *nic.profile;
+  const Profile& profile = context.get_profile();
   const ConnectionLiveness& liveness = connection.liveness;
   SentStripe& stripe = recovery.get_stripes()[stripe_id];
   const Picoseconds jitter = stripe.timer_jitter * profile.packet_time;
   const Picoseconds reply_timeout =
-      health.get_min_rtt(profile) + recovery.get_rtt().get_ack_margin();
+      health.get_min_rtt(profile) + recovery.get_rtt(context.connection).get_ack_margin();
   Picoseconds due_time =
       stripe.query_count == 0
           ? now + reply_timeout + jitter
           : std::min(now + std::max(reply_timeout, (now - stripe.send_time) / 8),
-                     stripe.send_time + recovery.get_rtt().get_loss_timeout(profile) + jitter);
+                     stripe.send_time +
+                         recovery.get_rtt(context.connection).get_loss_timeout(profile) + jitter);
   // An idle NIC does not wait for the reply, if it has at most two packets to retransmit.
   const bool may_retransmit_early = profile.paths.retires_planes && load.is_nic_idle &&
                                     liveness.get_stall_time(now) <= profile.loss_deadline;
@@ -267,8 +274,8 @@ TimeoutResult FabricLossDetector::handle_overdue_stripe(LossRecovery& recovery,
   // The loss timeout allows for three full queues. The one that overflowed drains in a third of
   // that, and its link would then idle. With trimming, retransmissions keep it busy.
   if (!profile.has_trimming && is_reported_missing && has_overflow &&
-      now - stripe.send_time >=
-          std::max(recovery.get_rtt().get_query_timeout(), reply_timeout + profile.drain_time)) {
+      now - stripe.send_time >= std::max(recovery.get_rtt(context.connection).get_query_timeout(),
+                                         reply_timeout + profile.drain_time)) {
     return handle_lost_stripe(recovery, context, stripe_id, load);
   }
   // Behind deep buffers the loss timeout is far longer than any measured round trip.
@@ -282,7 +289,7 @@ TimeoutResult FabricLossDetector::handle_overdue_stripe(LossRecovery& recovery,
       age < (is_on_slow_plane ? std::min(2 * load.congestion.flight_time, profile.drain_time)
                               : estimate_queue_time(recovery, context, load));
   if (is_reported_missing && !has_overflow && !may_be_queued &&
-      age >= kMaxQueryTimeoutCount * recovery.get_rtt().get_query_timeout() &&
+      age >= kMaxQueryTimeoutCount * recovery.get_rtt(context.connection).get_query_timeout() &&
       liveness.get_stall_time(now) < age / 2) {
     return handle_lost_stripe(recovery, context, stripe_id, load);
   }
@@ -314,7 +321,7 @@ TimeoutResult FabricLossDetector::handle_overdue_stripe(LossRecovery& recovery,
 TimeoutResult FabricLossDetector::handle_lost_stripe(LossRecovery& recovery, const Context& context,
                                                      std::uint32_t stripe_id,
                                                      const SenderLoad& load) {
-  const Profile& profile = *context.nic.profile;
+  const Profile& profile = context.get_profile();
   const ConnectionLiveness& liveness = context.connection.liveness;
   SentStripe& stripe = recovery.get_stripes()[stripe_id];
   const bool is_stalled = liveness.is_stalled(profile, context.now);
@@ -360,7 +367,7 @@ TimeoutResult FabricLossDetector::handle_lost_stripe(LossRecovery& recovery, con
 // they are bounded: they could be what keeps the data from arriving.
 std::uint8_t FabricLossDetector::admit_query(const Context& context, const SentStripe& stripe,
                                              const SenderLoad& load) {
-  const Profile& profile = *context.nic.profile;
+  const Profile& profile = context.get_profile();
   ConnectionLiveness& liveness = context.connection.liveness;
   // A window of short writes has hundreds of stripes, and so has any window of a NIC with one port.
   const bool is_short_stripe =

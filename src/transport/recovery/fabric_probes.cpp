@@ -33,9 +33,9 @@ void FabricLossDetector::finish_stripe_timeout(const LossRecovery& recovery, con
 ProbeDecision FabricLossDetector::handle_probe_timeout(const LossRecovery& recovery,
                                                        const Context& context) {
   const auto& [nic, health, connection, connection_index, now] = context;
-  ProbeDecision decision =
-      prober_.handle_timeout(nic, connection, connection_index,
-                             recovery.get_rtt().get_loss_timeout(*nic.profile), now, data_pause_);
+  ProbeDecision decision = prober_.handle_timeout(
+      nic, connection, connection_index,
+      recovery.get_rtt(connection).get_loss_timeout(*nic.profile), now, data_pause_);
   if (decision.has_probe() && pause_on_lockout(recovery, context)) {
     decision.flags |= HeaderFlags::kRequestsPause;
   }
@@ -80,6 +80,7 @@ bool FabricLossDetector::handle_probe_reply(LossRecovery& recovery, const Contex
   }
   health.handle_probe_reply(nic, &paths, header, plane, liveness.is_silent(), now);
   const Picoseconds rtt = header.probe.compute_rtt(now);
+  const std::uint16_t label = profile.label_format.get_spine(header.label);
   const bool is_slow = profile.balances_planes() && is_slow_round_trip(profile, rtt);
   // A slow link can deliver the probes of an outage for many later silences.
   const bool is_superseded =
@@ -90,20 +91,20 @@ bool FabricLossDetector::handle_probe_reply(LossRecovery& recovery, const Contex
     if (is_superseded) {
       paths.has_replaced_slow_route = true;
     } else {
-      paths.set_verified_route(plane, header.label, is_slow);
+      paths.set_verified_route(plane, label, is_slow);
       if (is_slow) {
         probe_other_planes(context);
       }
     }
     // The only route left may be slower than the loss timeout.
-    recovery.get_rtt().record_probe_rtt(profile, rtt, now);
-    recovery.update_expiry_age();
+    recovery.get_rtt(connection).record_probe_rtt(context.get_profile(), rtt, now);
+    recovery.update_expiry_age(connection);
   } else if (is_slow && !is_superseded && liveness.state == ConnectionLiveness::State::kDataProbe &&
              !paths.has_verified_route) {
     // A data probe ends each silence long before a slow reply, and could always take a dead plane.
-    paths.set_verified_route(plane, header.label, true);
+    paths.set_verified_route(plane, label, true);
   } else if (paths.is_verified_route_slow && !is_slow) {
-    paths.replace_verified_route(plane, header.label, false);
+    paths.replace_verified_route(plane, label, false);
   }
   liveness.record_answer(now);
   prober_.record_reply(profile, header, liveness, connection_index, now);
@@ -119,7 +120,8 @@ bool FabricLossDetector::is_reply_overtaken(const LossRecovery& recovery, const 
   const Picoseconds send_time{probe.send_time_ps};
   const ConnectionLiveness& liveness = context.connection.liveness;
   // A connection in a long stall needs the congestion age of every reply. An idle one has no stall.
-  return probe.compute_rtt(context.now) > recovery.get_rtt().get_loss_timeout(profile) &&
+  return probe.compute_rtt(context.now) >
+             recovery.get_rtt(context.connection).get_loss_timeout(profile) &&
          liveness.last_answer_time > send_time && !prober_.has_outage_since(send_time) &&
          (liveness.get_stall_time(context.now) < profile.config.timeout / 2 ||
           !context.connection.writes.has_unacknowledged_packets());
@@ -130,9 +132,9 @@ bool FabricLossDetector::is_reply_overtaken(const LossRecovery& recovery, const 
 // can raise the loss timeout by a quarter.
 bool FabricLossDetector::pause_on_lockout(const LossRecovery& recovery, const Context& context) {
   const Profile& profile = *context.nic.profile;
-  const bool has_evidence =
-      context.connection.liveness.is_stalled(profile, context.now) ||
-      recovery.get_rtt().get_loss_timeout(profile) > profile.loss_deadline * 3 / 2;
+  const bool has_evidence = context.connection.liveness.is_stalled(profile, context.now) ||
+                            recovery.get_rtt(context.connection).get_loss_timeout(profile) >
+                                profile.loss_deadline * 3 / 2;
   if (has_evidence) {
     request_pause(recovery, profile, context.now);
   }

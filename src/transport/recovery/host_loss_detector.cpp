@@ -55,9 +55,11 @@ void HostLossDetector::handle_partial_ack(LossRecovery& recovery, const Context&
   }
 }
 
-void HostLossDetector::handle_late_ack(LossRecovery& recovery, const Profile& profile,
+void HostLossDetector::handle_late_ack(LossRecovery& recovery, const Context& context,
                                        const PacketHeader& header, bool /*was_idle*/,
-                                       Picoseconds /*stall_time*/, Picoseconds now) {
+                                       Picoseconds /*stall_time*/) {
+  const Profile& profile = context.get_profile();
+  const Picoseconds now = context.now;
   if (header.ack.arrived != 0 && (header.flags & HeaderFlags::kHasNewBytes) == 0) {
     recovery.get_rtt().record_duplicate(profile, now);
   }

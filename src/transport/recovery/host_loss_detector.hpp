@@ -17,9 +17,8 @@ class HostLossDetector {
   static void handle_partial_ack(LossRecovery& recovery, const Context& context,
                                  const AckFields& ack, const LossRecovery::AckResult& result,
                                  bool is_nic_idle);
-  static void handle_late_ack(LossRecovery& recovery, const Profile& profile,
-                              const PacketHeader& header, bool was_idle, Picoseconds stall_time,
-                              Picoseconds now);
+  static void handle_late_ack(LossRecovery& recovery, const Context& context,
+                              const PacketHeader& header, bool was_idle, Picoseconds stall_time);
   [[nodiscard]] static TimeoutResult handle_stripe_timeout(LossRecovery& recovery,
                                                            const Context& context,
                                                            std::uint32_t stripe_id,

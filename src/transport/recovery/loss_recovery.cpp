@@ -9,7 +9,7 @@ namespace {
 template <typename Visitor>
 void visit_routes(const SentStripe& stripe, MemberMask members, Visitor visit) {
   visit_planes(stripe.get_planes(members), [&](std::uint32_t plane) {
-    visit(SentRoute{plane, stripe.label, stripe.send_time});
+    visit(SentRoute{plane, stripe.label, stripe.send_time, stripe.core_code});
   });
 }
 
@@ -57,7 +57,7 @@ void LossRecovery::take_lost_packets(NicContext& nic, SendConnection& connection
   sent.write_index = lost_stripe.write_index;
   sent.sequence = lost_stripe.sequence + first_member;
   sent.parity_row_count = lost_stripe.parity_row_count;
-  sent.timer_jitter = draw_timer_jitter(nic);
+  sent.timer_jitter = draw_timer_jitter(nic) & 31U;
   resolve_members(
       connection, lost_stripe,
       lost_stripe.lost & static_cast<MemberMask>(make_member_mask(packet_count) << first_member));
@@ -148,7 +148,7 @@ LossRecovery::AckResult LossRecovery::measure_ack(const Context& context, std::u
 MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack,
                                     AckResult& result) {
   const auto& [nic, health, connection, connection_index, now] = context;
-  const Profile& profile = *nic.profile;
+  const Profile& profile = context.get_profile();
   SentStripe& stripe = stripes_[result.stripe_id];
   const MemberMask arrived = result.outcomes.arrived;
   const std::uint32_t arrived_count = count_bits(arrived);
@@ -176,10 +176,12 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
   } else if (arrived_count > 1) {
     slowest &= static_cast<MemberMask>(1U << ack.last_member);
     excess_delay = skew + skew / static_cast<float>(arrived_count - 1);
-  } else if (profile.port_count > 1 && rtt > convert_to_float(rtt_.get_loss_timeout(profile))) {
+  } else if (profile.port_count > 1 &&
+             rtt > convert_to_float(get_rtt(connection).get_loss_timeout(profile))) {
     excess_delay = (rtt - health.get_min_rtt(nic, connection.paths)) / 2;
   }
-  const float tolerance = rtt_.get_skew_tolerance(convert_to_float(health.get_min_rtt(profile)));
+  const float tolerance =
+      get_rtt(connection).get_skew_tolerance(convert_to_float(health.get_min_rtt(profile)));
   const bool is_late = excess_delay > tolerance && profile.paths.weighs_delays;
   if (is_late || (arrived_count == 1 && health.has_penalties())) [[unlikely]] {
     const auto find_route_delay = [&] {
@@ -231,22 +233,26 @@ MemberMask LossRecovery::record_rtt(const Context& context, const AckFields& ack
 // An ACK of `stripe` has reported an arrival `skew` picoseconds after its first one.
 void LossRecovery::update_timers(const Context& context, const SentStripe& stripe, float skew) {
   const auto& [nic, health, connection, connection_index, now] = context;
-  const Profile& profile = *nic.profile;
+  const Profile& profile = context.get_profile();
   const float min_rtt = health.get_min_rtt(nic, connection.paths);
   // A probe passes an idle slow link in time, so only data shows that the new route is faster.
   if (connection.paths.has_replaced_slow_route &&
       !is_slow_round_trip(profile, now - stripe.send_time)) [[unlikely]] {
     connection.paths.has_replaced_slow_route = false;
-    rtt_.discard_probe_rtts();
+    get_rtt(connection).discard_probe_rtts();
   }
-  rtt_.revalidate_peak(profile, stripe.send_time, now);
-  rtt_.record_sample({.first_rtt = stripe.first_rtt,
-                      .skew = skew,
-                      .queueing_delay = std::max(stripe.first_rtt - min_rtt, 0.0F),
-                      // One window of a host can have several times kPeakSampleCount stripes.
-                      .keeps_peaks = stripe.has_shared_plane && rtt_.is_backing_off(now)});
-  stripes_.set_expiry_age(stripe.has_shared_plane ? rtt_.get_early_query_timeout(min_rtt)
-                                                  : rtt_.get_query_timeout());
+  get_rtt(connection).revalidate_peak(profile, stripe.send_time, now);
+  get_rtt(connection)
+      .record_sample(
+          {.first_rtt = stripe.first_rtt,
+           .skew = skew,
+           .queueing_delay = std::max(stripe.first_rtt - min_rtt, 0.0F),
+           // One window of a host can have several times kPeakSampleCount stripes.
+           .keeps_peaks = stripe.has_shared_plane && get_rtt(connection).is_backing_off(now)});
+  stripes_.set_expiry_age(stripe.has_shared_plane
+                              ? get_rtt(connection).get_early_query_timeout(min_rtt)
+                              : get_rtt(connection).get_query_timeout(),
+                          connection.paths.is_in_own_pod);
 }
 
 MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
@@ -356,9 +362,10 @@ bool LossRecovery::await_delayed_routes(const Context& context, std::uint32_t st
   if (stripe.write_index != connection.writes.get_current_index()) {
     slack = std::max(slack - (context.now - stripe.send_time), Picoseconds{0});
   }
-  const Picoseconds due_time =
-      std::min(stripe.send_time + 2 * excess_delay, context.now + slack) +
-      (stripe.is_delayed && slack < rtt_.get_query_timeout() ? -slack : rtt_.get_query_timeout());
+  const Picoseconds due_time = std::min(stripe.send_time + 2 * excess_delay, context.now + slack) +
+                               (stripe.is_delayed && slack < get_rtt(connection).get_query_timeout()
+                                    ? -slack
+                                    : get_rtt(connection).get_query_timeout());
   if (excess_delay.count() == 0 || has_timely_member || context.now >= due_time) {
     return false;
   }
@@ -376,7 +383,7 @@ void LossRecovery::suspect_members(const Context& context, std::uint32_t stripe_
   const SentStripe& stripe = stripes_[stripe_id];
   stripes_.set_timer(
       stripe_id,
-      context.now + 2 * (context.health.get_min_rtt(*context.nic.profile) +
+      context.now + 2 * (context.health.get_min_rtt(context.get_profile()) +
                          context.health.find_excess_delay(
                              context.nic, context.connection.paths,
                              get_member_planes(stripe.planes, stripe.outstanding), stripe.label)));

@@ -49,6 +49,8 @@ class LossRecovery {
     SendConnection& connection;
     std::uint32_t connection_index;
     Picoseconds now;
+
+    [[nodiscard]] const Profile& get_profile() const { return connection.paths.get_profile(nic); }
   };
 
   // What one ACK is the first to report. Times are in picoseconds.
@@ -61,26 +63,42 @@ class LossRecovery {
   };
 
   explicit LossRecovery(const Profile& profile)
-      : rtt_(profile), stripes_(rtt_.get_query_timeout()) {}
+      : rtts_{RttEstimator(profile),
+              RttEstimator(profile.pod_profile ? *profile.pod_profile : profile)},
+        stripes_(rtts_[0].get_query_timeout()) {
+    stripes_.set_expiry_age(rtts_[1].get_query_timeout(), /*is_in_own_pod=*/true);
+  }
 
   [[nodiscard]] SentStripes& get_stripes() { return stripes_; }
   [[nodiscard]] const SentStripes& get_stripes() const { return stripes_; }
   // The outstanding and the lost members of all stripes.
   [[nodiscard]] std::uint32_t get_unacknowledged_count() const { return unacknowledged_count_; }
-  [[nodiscard]] RttEstimator& get_rtt() { return rtt_; }
-  [[nodiscard]] const RttEstimator& get_rtt() const { return rtt_; }
-  // Call after raising the estimate of the round trip.
-  void update_expiry_age() { stripes_.set_expiry_age(rtt_.get_query_timeout()); }
+  // Of the longest routes.
+  [[nodiscard]] RttEstimator& get_rtt() { return rtts_[0]; }
+  [[nodiscard]] const RttEstimator& get_rtt() const { return rtts_[0]; }
+  [[nodiscard]] RttEstimator& get_rtt(const SendConnection& connection) {
+    return rtts_[connection.paths.is_in_own_pod ? 1 : 0];
+  }
+  [[nodiscard]] const RttEstimator& get_rtt(const SendConnection& connection) const {
+    return rtts_[connection.paths.is_in_own_pod ? 1 : 0];
+  }
+  // Call after raising the estimate of the connection's round trip.
+  void update_expiry_age(const SendConnection& connection) {
+    stripes_.set_expiry_age(get_rtt(connection).get_query_timeout(),
+                            connection.paths.is_in_own_pod);
+  }
 
   // Records `stripe`, starts its timer and returns its id.
   std::uint32_t add_stripe(SendConnection& connection, const SentStripe& stripe) {
     if (unacknowledged_count_ == 0) {
-      rtt_.record_start(stripe.send_time);
+      for (RttEstimator& rtt : rtts_) {
+        rtt.record_start(stripe.send_time);
+      }
     }
     connection.flight.packet_count =
         static_cast<std::uint16_t>(connection.flight.packet_count + count_bits(stripe.outstanding));
     unacknowledged_count_ += count_bits(stripe.outstanding);
-    return stripes_.add_stripe(stripe);
+    return stripes_.add_stripe(stripe, connection.paths.is_in_own_pod);
   }
   void set_slot_time(std::uint32_t stripe_id, Picoseconds time) {
     SentStripe& stripe = stripes_[stripe_id];
@@ -88,7 +106,7 @@ class LossRecovery {
   }
   void set_shared_plane(std::uint32_t stripe_id, std::uint32_t plane) {
     stripes_[stripe_id].has_shared_plane = true;
-    stripes_[stripe_id].shared_plane = static_cast<std::uint8_t>(plane);
+    stripes_[stripe_id].shared_plane = plane & 31U;
   }
   // The connection's oldest stripe with a member to retransmit, or null.
   SentStripe* find_lost_stripe(SendConnection& connection);
@@ -142,7 +160,7 @@ class LossRecovery {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(rtt_, unacknowledged_count_, stripes_, fault_end_time_, lossy_end_count_,
+    archive(rtts_, unacknowledged_count_, stripes_, fault_end_time_, lossy_end_count_,
             is_round_trip_confirmed_);
   }
 
@@ -161,7 +179,7 @@ class LossRecovery {
   void confirm_losses(const Context& context, SentStripe& stripe, const SenderLoad& load);
   [[nodiscard]] bool await_delayed_routes(const Context& context, std::uint32_t stripe_id);
 
-  RttEstimator rtt_;
+  std::array<RttEstimator, 2> rtts_;  // The second is for PeerPaths::is_in_own_pod.
   std::uint32_t unacknowledged_count_ = 0;
   SentStripes stripes_;
   Picoseconds fault_end_time_{0};

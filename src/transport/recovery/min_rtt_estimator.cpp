@@ -17,20 +17,22 @@ float compute_rtt_tolerance(const Profile& profile) {
   return 4 * static_cast<float>(profile.packet_time.count());
 }
 
-float get_nominal_rtt(const Profile& profile, bool is_same_leaf) {
-  return static_cast<float>(profile.get_base_round_trip(is_same_leaf).count());
+float get_nominal_rtt(const Profile& profile, Distance distance) {
+  return static_cast<float>(profile.get_base_round_trip(distance).count());
 }
 
 }  // namespace
 
 MinRttEstimator::MinRttEstimator(const Profile& profile)
-    : mean_min_rtts_{get_nominal_rtt(profile, false), get_nominal_rtt(profile, true)} {}
+    : mean_min_rtts_{get_nominal_rtt(profile, Distance::kLeaf),
+                     get_nominal_rtt(profile, Distance::kPod),
+                     get_nominal_rtt(profile, Distance::kFabric)} {}
 
 void MinRttEstimator::start_measurement(NicContext& nic, PeerRtt& peer, const Sample& sample,
                                         Picoseconds now) {
   const Profile& profile = *nic.profile;
-  float& mean_min_rtt = mean_min_rtts_[sample.is_same_leaf ? 1 : 0];
-  const float min_rtt = get_min_rtt(peer, sample.is_same_leaf);
+  float& mean_min_rtt = mean_min_rtts_[static_cast<std::size_t>(sample.distance)];
+  const float min_rtt = get_min_rtt(peer, sample.distance);
   const float tolerance = compute_rtt_tolerance(profile);
   const bool is_first_sample = probe_interval_ == 0;
   samples_until_probe_ = probe_interval_ =
@@ -41,10 +43,10 @@ void MinRttEstimator::start_measurement(NicContext& nic, PeerRtt& peer, const Sa
   // Until the reply, the NIC's first sample is the best estimate. So is one that refutes it.
   if (is_first_sample || 2 * sample.rtt < min_rtt) {
     mean_min_rtt = std::max(sample.rtt - tolerance, sample.rtt / 2);
-    measurement_counts_[sample.is_same_leaf ? 1 : 0] = 0;
+    measurement_counts_[static_cast<std::size_t>(sample.distance)] = 0;
     peer = {};
   }
-  if (sample.rtt < get_nominal_rtt(profile, sample.is_same_leaf)) {
+  if (sample.rtt < get_nominal_rtt(profile, sample.distance)) {
     return;
   }
   probe_time_ = now;
@@ -54,7 +56,7 @@ void MinRttEstimator::start_measurement(NicContext& nic, PeerRtt& peer, const Sa
   nic.queue_probe(sample.peer, planes, nic.draw_label(), now);
 }
 
-void MinRttEstimator::handle_probe_reply(const NicContext& nic, PeerRtt& peer,
+void MinRttEstimator::handle_probe_reply(const NicContext& nic, PeerRtt& peer, Distance distance,
                                          const PacketHeader& reply, Picoseconds now) {
   if (reply.source != probed_peer_ || reply.probe.send_time_ps != probe_time_.count() ||
       awaited_reply_count_ == 0) {
@@ -64,18 +66,17 @@ void MinRttEstimator::handle_probe_reply(const NicContext& nic, PeerRtt& peer,
     return;
   }
   const Profile& profile = *nic.profile;
-  const bool is_same_leaf = profile.get_location(reply.source).leaf == nic.location.leaf;
   const float tolerance = compute_rtt_tolerance(profile);
-  const float nominal_rtt = get_nominal_rtt(profile, is_same_leaf);
+  const float nominal_rtt = get_nominal_rtt(profile, distance);
   const auto probe_rtt = static_cast<float>((now - probe_time_).count());
   const float min_rtt = std::abs(probe_rtt - nominal_rtt) <= tolerance ? nominal_rtt : probe_rtt;
 
-  std::uint32_t& count = measurement_counts_[is_same_leaf ? 1 : 0];
+  std::uint32_t& count = measurement_counts_[static_cast<std::size_t>(distance)];
   count = std::min(count + 1, kAveragedMeasurementCount);
-  float& mean_min_rtt = mean_min_rtts_[is_same_leaf ? 1 : 0];
+  float& mean_min_rtt = mean_min_rtts_[static_cast<std::size_t>(distance)];
   mean_min_rtt += (min_rtt - mean_min_rtt) / static_cast<float>(count);
   // A small difference comes from the spine that was drawn. A large one is a change of the path.
-  const float estimate = get_min_rtt(peer, is_same_leaf);
+  const float estimate = get_min_rtt(peer, distance);
   if (std::abs(min_rtt - estimate) <= estimate / kAveragedMeasurementCount) {
     peer.min_rtt =
         CompactNumber::encode(estimate + (min_rtt - estimate) / kAveragedMeasurementCount);

@@ -20,35 +20,35 @@ class MinRttEstimator {
   explicit MinRttEstimator(const Profile& profile);
 
   // 0 on a host network, where probes have no priority.
-  [[nodiscard]] float get_min_rtt(PeerRtt peer, bool is_same_leaf) const {
-    return peer.min_rtt.bits != 0 ? peer.min_rtt.decode() : get_mean_min_rtt(is_same_leaf);
+  [[nodiscard]] float get_min_rtt(PeerRtt peer, Distance distance) const {
+    return peer.min_rtt.bits != 0 ? peer.min_rtt.decode() : get_mean_min_rtt(distance);
   }
-  [[nodiscard]] float get_mean_min_rtt(bool is_same_leaf) const {
-    return mean_min_rtts_[is_same_leaf ? 1 : 0];
+  [[nodiscard]] float get_mean_min_rtt(Distance distance) const {
+    return mean_min_rtts_[static_cast<std::size_t>(distance)];
   }
 
   // The mean `rtt` of data packets that reached `peer`, and the `planes` that do.
   struct Sample {
     NicId peer;
-    bool is_same_leaf;
+    Distance distance;
     PlaneMask planes;
     float rtt;
   };
   // Returns whether start_measurement must take this sample.
-  [[nodiscard]] bool count_sample(PeerRtt peer, bool is_same_leaf, float rtt) {
-    return --samples_until_probe_ == 0 || 2 * rtt < get_min_rtt(peer, is_same_leaf);
+  [[nodiscard]] bool count_sample(PeerRtt peer, Distance distance, float rtt) {
+    return --samples_until_probe_ == 0 || 2 * rtt < get_min_rtt(peer, distance);
   }
   // Probes the peer unless `sample` confirms its min_rtt.
   [[gnu::noinline]] void start_measurement(NicContext& nic, PeerRtt& peer, const Sample& sample,
                                            Picoseconds now);
   // Ignores the replies to other probes than its own.
-  void handle_probe_reply(const NicContext& nic, PeerRtt& peer, const PacketHeader& reply,
-                          Picoseconds now);
+  void handle_probe_reply(const NicContext& nic, PeerRtt& peer, Distance distance,
+                          const PacketHeader& reply, Picoseconds now);
 
  private:
   std::uint32_t samples_until_probe_ = 1;
-  std::array<float, 2> mean_min_rtts_;  // To other leaves, and inside the NIC's own.
-  std::array<std::uint32_t, 2> measurement_counts_{};
+  std::array<float, 3> mean_min_rtts_;  // By Distance.
+  std::array<std::uint32_t, 3> measurement_counts_{};
   std::uint32_t probe_interval_ = 0;  // In samples; 0 until the first.
   Picoseconds probe_time_{0};
   NicId probed_peer_ = 0;

@@ -2,13 +2,14 @@
 
 namespace spray::transport {
 
-std::uint32_t SentStripes::add_stripe(const SentStripe& stripe) {
+std::uint32_t SentStripes::add_stripe(const SentStripe& stripe, bool is_in_own_pod) {
   const std::uint32_t stripe_id = stripes_.allocate();
   const auto generation = static_cast<std::uint16_t>(stripes_[stripe_id].generation + 1);
   stripes_[stripe_id] = stripe;
   stripes_[stripe_id].generation = generation;
-  send_order_.append() = {stripe_id, generation};
-  next_deadline_ = std::min(next_deadline_, stripe.send_time + expiry_age_);
+  ExpiryQueue& queue = queues_[is_in_own_pod ? 1 : 0];
+  queue.send_order.append() = {stripe_id, generation};
+  next_deadline_ = std::min(next_deadline_, stripe.send_time + queue.expiry_age);
   return stripe_id;
 }
 
@@ -28,20 +29,24 @@ std::optional<std::uint32_t> SentStripes::poll_expired_stripe(Picoseconds now) {
   if (next_deadline_ > now) {
     return std::nullopt;
   }
-  return !timers_.is_empty() && timers_.get_top().key <= now ? timers_.pop().index
-                                                             : send_order_[0].stripe_id;
+  return !timers_.is_empty() && timers_.get_top().key <= now
+             ? timers_.pop().index
+             : queues_[find_expiry_time(queues_[0]) <= now ? 0 : 1].send_order[0].stripe_id;
+}
+
+Picoseconds SentStripes::find_expiry_time(ExpiryQueue& queue) {
+  for (auto& send_order = queue.send_order; !send_order.is_empty(); send_order.pop_front()) {
+    const SentStripe& stripe = stripes_[send_order[0].stripe_id];
+    if (stripe.generation == send_order[0].generation && stripe.outstanding != 0 &&
+        stripe.due_time == kNever) {
+      return stripe.send_time + queue.expiry_age;
+    }
+  }
+  return kNever;
 }
 
 void SentStripes::update_deadline() {
-  next_deadline_ = kNever;
-  for (; !send_order_.is_empty(); send_order_.pop_front()) {
-    const SentStripe& stripe = stripes_[send_order_[0].stripe_id];
-    if (stripe.generation == send_order_[0].generation && stripe.outstanding != 0 &&
-        stripe.due_time == kNever) {
-      next_deadline_ = stripe.send_time + expiry_age_;
-      break;
-    }
-  }
+  next_deadline_ = std::min(find_expiry_time(queues_[0]), find_expiry_time(queues_[1]));
   for (; !timers_.is_empty(); timers_.pop()) {
     const SentStripe& stripe = stripes_[timers_.get_top().index];
     if ((stripe.outstanding | stripe.suspected) != 0 && stripe.due_time == timers_.get_top().key) {

@@ -30,10 +30,11 @@ struct alignas(64) SentStripe {
   MemberMask lost = 0;       // Waiting for retransmission.
   MemberMask suspected = 0;  // Declared lost before the loss timeout; they may still arrive.
   std::uint8_t query_count = 0;
-  std::uint8_t timer_jitter = 0;  // Packet times by which its loss is declared later.
+  std::uint8_t timer_jitter : 5 = 0;  // Packet times by which its loss is declared later.
   bool is_in_lost_list : 1 = false;
   bool has_sibling : 1 = false;     // Most members are placed, so the others' delay is predictable.
   bool has_congestion : 1 = false;  // A full queue explains a missing member.
+  std::uint8_t shared_plane : 5 = 0;
   bool has_lost_member : 1 = false;
   bool has_placed_member : 1 = false;  // By an ACK of this stripe.
   bool is_attributed : 1 = false;      // PathHealth knows of the loss of `suspected`.
@@ -41,7 +42,7 @@ struct alignas(64) SentStripe {
   bool has_shared_plane : 1 = false;   // All members travel on `shared_plane`, in order.
   bool has_query_reply : 1 = false;    // Its latest ACK is a reply, and follows its latest query.
   std::uint8_t parity_row_count : 4 = 0;
-  std::uint8_t shared_plane = 0;
+  std::uint8_t core_code = 0;  // See RouteLabelFormat. `label` is only the spine.
 
   // The planes that carry `members`.
   [[nodiscard]] PlaneMask get_planes(MemberMask members) const {
@@ -57,14 +58,14 @@ struct alignas(64) SentStripe {
 static_assert(sizeof(SentStripe) == 64);
 
 // The sent stripes of one NIC and their timers. Until a stripe gets a timer of its own, it expires
-// at a common age, so the stripes that are not late need no heap.
+// at the common age of its distance, so the stripes that are not late need no heap.
 class SentStripes {
  public:
-  explicit SentStripes(Picoseconds expiry_age) : expiry_age_(expiry_age) {}
+  explicit SentStripes(Picoseconds expiry_age) { set_expiry_age(expiry_age); }
 
   // Returns the id of `stripe`. Only its connections' windows limit a NIC's stripes, since dead
   // peers would use up any common limit.
-  std::uint32_t add_stripe(const SentStripe& stripe);
+  std::uint32_t add_stripe(const SentStripe& stripe, bool is_in_own_pod = false);
   // Requires that the stripe has no unresolved member.
   void release_stripe(std::uint32_t stripe_id);
 
@@ -88,9 +89,11 @@ class SentStripes {
     return static_cast<std::uint32_t>(stripes_.get_live_count());
   }
 
-  [[nodiscard]] Picoseconds get_expiry_age() const { return expiry_age_; }
+  [[nodiscard]] Picoseconds get_expiry_age() const { return queues_[0].expiry_age; }
   // Takes effect with the next release or expiry.
-  void set_expiry_age(Picoseconds age) { expiry_age_ = age; }
+  void set_expiry_age(Picoseconds age, bool is_in_own_pod = false) {
+    queues_[is_in_own_pod ? 1 : 0].expiry_age = age;
+  }
   void set_timer(std::uint32_t stripe_id, Picoseconds due_time);
   // Returns a stripe whose timer has expired. The caller must resolve it or set its timer.
   [[nodiscard]] std::optional<std::uint32_t> poll_expired_stripe(Picoseconds now);
@@ -98,12 +101,14 @@ class SentStripes {
 
   void prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const;
   [[nodiscard]] std::size_t get_memory_size() const {
-    return stripes_.get_memory_size() + send_order_.get_memory_size() + timers_.get_memory_size();
+    return stripes_.get_memory_size() + queues_[0].send_order.get_memory_size() +
+           queues_[1].send_order.get_memory_size() + timers_.get_memory_size();
   }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(next_deadline_, expiry_age_, stripes_, send_order_, timers_);
+    archive(next_deadline_, stripes_, timers_, queues_[0].expiry_age, queues_[0].send_order,
+            queues_[1].expiry_age, queues_[1].send_order);
   }
 
  private:
@@ -111,15 +116,20 @@ class SentStripes {
     std::uint32_t stripe_id;
     std::uint32_t generation;
   };
+  struct ExpiryQueue {
+    Picoseconds expiry_age{0};
+    RingQueue<StripeReference> send_order;
+  };
 
+  // Drops the first references that no longer apply, and returns when the next stripe expires.
+  [[nodiscard]] Picoseconds find_expiry_time(ExpiryQueue& queue);
   // Drops the references and timers that no longer apply.
   void update_deadline();
 
   Picoseconds next_deadline_ = kNever;
-  Picoseconds expiry_age_;
   Pool<SentStripe> stripes_;
-  RingQueue<StripeReference> send_order_;
   IndexHeap<Picoseconds> timers_;
+  std::array<ExpiryQueue, 2> queues_;  // The second is for PeerPaths::is_in_own_pod.
 };
 
 }  // namespace spray::transport

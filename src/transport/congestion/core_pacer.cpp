@@ -1,0 +1,185 @@
+#include "transport/congestion/core_pacer.hpp"
+
+#include "transport/congestion_feedback.hpp"
+
+namespace spray::transport {
+namespace {
+
+float get_full_stripe_size(const Profile& profile) {
+  return static_cast<float>(profile.stripe_size * (profile.config.mtu + kHeaderSize));
+}
+
+// The NICs report at the same times of their clocks, so that one pass of the arbiters serves all.
+Picoseconds find_report_time(const Profile& profile, Picoseconds earlier_time) {
+  return (earlier_time / profile.core_report_interval + 1) * profile.core_report_interval;
+}
+
+}  // namespace
+
+void CorePacer::record_post(NicContext& nic, std::uint32_t index, std::uint32_t pod,
+                            Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  connections_.resize(std::max<std::size_t>(connections_.size(), index + 1));
+  flows_.resize(std::max<std::size_t>(flows_.size(), pod + 1));
+  connections_[index].pod = static_cast<std::uint16_t>(pod);
+  connections_[index].has_post = true;
+  Flow& flow = flows_[pod];
+  if (flow.backlog != 0) {
+    return;
+  }
+  // The flow's last share may have gone to other NICs, and those may resume too.
+  flow.share = now < flow.expiry_time ? flow.level.equal_share : profile.equal_core_share;
+  flow.is_limited = true;
+  if (flow.next_report_time == kNever) {
+    flow.stripe_number = nic.draw_below(1U << 24);
+    flow.last_report_time = now;
+    flow.next_report_time = find_report_time(profile, now);
+  }
+  if (now >= flow.early_report_time) {
+    flow.early_report_time = now + profile.core_report_interval;
+    flow.next_report_time = now;
+  }
+  nic.wake_arbiters(now);
+}
+
+void CorePacer::add_backlog(std::uint32_t index, std::int64_t change) {
+  if (index < connections_.size() && connections_[index].has_post) {
+    Flow& flow = get_flow(index);
+    flow.backlog += change;
+    flow.peak_backlog = std::max(flow.peak_backlog, static_cast<float>(flow.backlog));
+  }
+}
+
+bool CorePacer::admit_stripe(NicContext& nic, std::uint32_t index, float turn_interval,
+                             Picoseconds now) {
+  Flow& flow = get_flow(index);
+  State& state = connections_[index].state;
+  if (state == State::kReleased || (flow.waiting.is_empty() && flow.next_send_time <= now)) {
+    return true;
+  }
+  if (state == State::kNone) {
+    state = State::kWaiting;
+    flow.waiting.push(flow.virtual_time + turn_interval, index);
+    flow.is_limited = true;
+    nic.wake_arbiters(flow.next_send_time);
+  }
+  return false;
+}
+
+std::optional<std::uint32_t> CorePacer::poll_connection(const Profile& profile, Picoseconds now) {
+  const auto flow = std::ranges::find_if(
+      flows_, [&](const Flow& other) { return other.get_release_time() <= now; });
+  if (flow == flows_.end()) {
+    return std::nullopt;
+  }
+  const auto [key, index] = flow->waiting.pop();
+  flow->virtual_time = flow->waiting.is_empty() ? 0 : key;
+  flow->charge_bucket(profile, get_full_stripe_size(profile), now);
+  connections_[index].state = State::kReleased;
+  return index;
+}
+
+void CorePacer::record_transmission(const Profile& profile, std::uint32_t index, float wire_size,
+                                    PlaneMask planes, Picoseconds now) {
+  Flow& flow = get_flow(index);
+  flow.planes[0] |= planes;
+  float size = wire_size * static_cast<float>(profile.port_count) /
+               static_cast<float>(count_bits(flow.planes[0] | flow.planes[1]));
+  flow.sent_size += size;
+  if (State& state = connections_[index].state; state == State::kReleased) {
+    state = State::kNone;
+    size -= get_full_stripe_size(profile);
+  }
+  flow.charge_bucket(profile, size, now);
+}
+
+// With a drain time of credit, the bursts of all NICs together fit into the core links' buffers.
+void CorePacer::Flow::charge_bucket(const Profile& profile, float size, Picoseconds now) {
+  next_send_time = std::max(next_send_time, now - profile.drain_time);
+  if (share < 1) {
+    next_send_time += convert_to_duration(size / (share * profile.byte_rate));
+  }
+}
+
+// With backlogs as the weights, all NICs of the pod finish together.
+CoreDemand CorePacer::Flow::take_demand(const Profile& profile, Picoseconds now) {
+  // A shorter sample would be mostly the bucket's burst.
+  const Picoseconds duration =
+      std::max(now - std::exchange(last_report_time, now), profile.core_report_interval / 2);
+  const float rate = std::min(
+      std::exchange(sent_size, 0.0F) / (profile.byte_rate * convert_to_float(duration)), 1.0F);
+  const bool needs_more = std::exchange(is_limited, false) && backlog != 0;
+  const float size = std::exchange(peak_backlog, static_cast<float>(backlog));
+  const float reported_weight =
+      size == 0 ? 0 : std::max(size, now < expiry_time ? level.min_weight : 0);
+  planes = {0, planes[0]};
+  return {.weight = reported_weight,
+          .limited_weight = needs_more ? reported_weight : 0,
+          .unlimited_rate = needs_more ? 0 : rate,
+          .nic_count = reported_weight == 0 ? 0.0F : 1.0F};
+}
+
+float CorePacer::compute_default_share(const Profile& profile) const {
+  const auto flow_count =
+      std::ranges::count_if(flows_, [](const Flow& flow) { return flow.backlog != 0; });
+  return profile.equal_core_share / std::max(static_cast<float>(flow_count), 1.0F);
+}
+
+void CorePacer::send_reports(NicContext& nic, PlaneMask planes, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  for (std::uint32_t pod = 0; pod < flows_.size(); ++pod) {
+    Flow& flow = flows_[pod];
+    if (flow.backlog != 0 && now >= flow.expiry_time) {
+      flow.share = compute_default_share(profile);
+    }
+    if (flow.next_report_time <= now) {
+      const CoreDemand demand = flow.take_demand(profile, now);
+      flow.next_report_time =
+          demand.weight == 0 ? kNever
+                             : find_report_time(profile, now + profile.core_report_interval / 2);
+      arbiter_.report_demand(nic, pod, demand, planes, now);
+    }
+  }
+  arbiter_.run_timers(nic, planes, now);
+  apply_levels(profile, now);
+}
+
+void CorePacer::handle_packet(NicContext& nic, const PacketHeader& header, Picoseconds now) {
+  arbiter_.handle_packet(nic, header, now);
+  apply_levels(*nic.profile, now);
+  nic.wake_arbiters(arbiter_.get_next_deadline());
+}
+
+void CorePacer::apply_levels(const Profile& profile, Picoseconds now) {
+  while (const std::optional<CoreFields> reply = arbiter_.poll_reply()) {
+    if (reply->pod >= flows_.size() || reply->level.share_per_weight == 0) {
+      continue;
+    }
+    Flow& flow = flows_[reply->pod];
+    flow.level = reply->level;
+    flow.expiry_time = now + CoreArbiter::get_level_lifetime(profile);
+    if (reply->demand.weight != 0) {
+      // The first report could not know the minimum weight.
+      flow.share =
+          flow.level.share_per_weight * std::max(reply->demand.weight, flow.level.min_weight);
+    }
+  }
+}
+
+Picoseconds CorePacer::get_next_deadline() const {
+  Picoseconds time = arbiter_.get_next_deadline();
+  for (const Flow& flow : flows_) {
+    time = std::min({time, flow.next_report_time, flow.get_release_time()});
+  }
+  return time;
+}
+
+std::size_t CorePacer::get_memory_size() const {
+  std::size_t size = connections_.get_memory_size() + arbiter_.get_memory_size();
+  for (const Flow& flow : flows_) {
+    size += sizeof(flow) + flow.waiting.get_memory_size();
+  }
+  return size;
+}
+
+}  // namespace spray::transport
