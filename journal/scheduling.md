@@ -101,3 +101,27 @@ Three wrong guesses came first, none of which moved the worst windows after the 
 | Three times the backlog | Windowed 5,530 to 5,776 us |
 | Late posts catch up | Small job with spaced posts 2,483 to 2,525 us, trims 0.4 to 1.1% |
 | Latin square | On 8 to 32 spines only trims: 0.4 to 0.6%. [spine-selection.md](spine-selection.md) has its gain on larger leaves |
+
+## Catching up with a full receiver
+
+The forecast found this one: in a month of the main job at 512 hosts, a lasting dead NIC link was 98% of the loss, and a fifth of that was the transport's. Such steps took 1.03 of their ideal time, and none of the shipped scenarios has that fault.
+
+A connection to a NIC with seven ports sends seven packets a turn, so it lags by two turns after sixteen. All 511 senders then began to catch up in the same round, out of the turn of credit that their grants allow.
+The receiver saw 2 to 3.8 times its capacity and then nothing, in waves of one turn's period, for a millisecond. I first took the waves for an unstable rate controller; its trace showed that only a tenth of the senders were limited by their grants.
+
+Slowdown of an all-to-all of 256 NICs beside a ring:
+
+| Catching up | 3 dead NIC links | 2 that die at 1 ms | A leaf reboots | 2 links at half rate |
+| --- | --: | --: | --: | --: |
+| Always | 1.0195 | 1.0149 | 1.0072 | 1.032 |
+| Up to 1.2 times the grant | 1.0143 | 1.0108 | 1.0079 | 1.033 |
+| Up to 1.05 times the grant over the peer's share of ports | 1.0134 | 1.0106 | 1.0082 | 1.032 |
+| Never | 1.0104 | 1.0095 | 1.0075 | 1.029 |
+| Not while the peer advertises a retired port (chosen) | 1.0091 | 1.0101 | 1.0074 | 1.030 |
+
+With seven senders the same rule cost 0.3%, and failed `ReceiversThatAreBehindGetNoIncast`: there the grants act in time. It applies only if a round of turns exceeds a round trip.
+
+On a held-out job (384 NICs, typical hardware, 512 KiB), whose writes end before the lag, it is neutral: 1.020 against 1.018, and 1.023 against 1.025.
+
+The slow link has another cause: the weight of the receiver's port oscillates with a period of three turns, since a sender applies an advertisement a turn later. Dividing the gains by half the turn time in samples gave 1.025 at half rate, and 1.011 for 1.022 at three quarters.
+On the held-out job it made a brief slowdown worse (1.036 against 1.026) and raised the trims by 40%, since healthy NICs use the same loop to balance their ports. Not kept.

@@ -323,6 +323,8 @@ class Sender {
                                            bool lacks_plane);
   [[nodiscard]] bool has_flexible_turns(const Profile& profile,
                                         const SendConnection& connection) const;
+  [[nodiscard]] bool is_peer_full(const Profile& profile, const SendConnection& connection,
+                                  PlaneMask usable_planes) const;
   [[nodiscard]] float compute_turn_share(const NicContext& nic, const SendConnection& connection,
                                          PlaneMask usable_planes) const;
   [[nodiscard]] std::uint32_t count_entitled_planes(const NicContext& nic,

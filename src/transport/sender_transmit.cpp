@@ -201,7 +201,8 @@ bool Sender::poll_scheduler(NicContext& nic, const PathHealth& health, SendOppor
       return true;
     }
     if (turn == Turn::kFinished || turn == Turn::kIdled) {
-      scheduler_.finish_turn(compute_turn_share(nic, connection, opportunity.usable_planes));
+      scheduler_.finish_turn(compute_turn_share(nic, connection, opportunity.usable_planes),
+                             is_peer_full(profile, connection, opportunity.usable_planes));
       if (turn == Turn::kFinished || opportunity.ready.planes == 0) {
         return turn == Turn::kFinished;
       }
@@ -259,6 +260,14 @@ float Sender::compute_turn_share(const NicContext& nic, const SendConnection& co
                count_bits(usable_planes));
   return static_cast<float>(std::min(count_bits(planes), full_count)) /
          static_cast<float>(full_count);
+}
+
+// A peer that lacks a port has no capacity for a connection that catches up. If a round of turns
+// exceeds a round trip, all its senders would try that before its grants could stop them.
+bool Sender::is_peer_full(const Profile& profile, const SendConnection& connection,
+                          PlaneMask usable_planes) const {
+  return (connection.paths.advertised_planes & usable_planes) != 0 &&
+         scheduler_.get_active_count() * profile.slot_time > profile.round_trip;
 }
 
 Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,

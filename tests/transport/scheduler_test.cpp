@@ -67,12 +67,12 @@ class SchedulerTest : public testing::Test {
   void post_write(const WriteRequest& request) {
     scheduler_.add_write(profile_, kSource, request.destination, request, request.priority, 0);
   }
-  std::vector<std::uint32_t> take_turns(std::size_t count) {
+  std::vector<std::uint32_t> take_turns(std::size_t count, bool are_peers_full = false) {
     std::vector<std::uint32_t> peers(count);
     for (std::uint32_t& peer : peers) {
       scheduler_.advance_time(Picoseconds{0});
       peer = scheduler_.get_first();
-      scheduler_.finish_turn(1);
+      scheduler_.finish_turn(1, are_peers_full);
     }
     return peers;
   }
@@ -122,6 +122,18 @@ TEST_F(SchedulerTest, LatePostsOfAnAllToAllCatchUp) {
     take_turns(2);
   }
   EXPECT_THAT(take_turns(7), ElementsAre(4, 5, 6, 7, 0, 1, 2));
+}
+
+TEST_F(SchedulerTest, LaggingWriteCatchesUpUnlessItsPeerIsFull) {
+  for (const NicId peer : {4, 5, 6, 7, 0, 1, 2}) {
+    post_write(make_hinted_write(kSource, peer));
+  }
+  for (const NicId peer : {5, 6, 7, 0, 1, 2}) {
+    scheduler_.reduce_backlog(peer, 1 << 21);
+  }
+
+  EXPECT_EQ(std::ranges::count(take_turns(70, /*are_peers_full=*/true), 4), 10);
+  EXPECT_GE(std::ranges::count(take_turns(70), 4), 14);
 }
 
 TEST_F(SchedulerTest, LongWriteDoesNotPostponeTheTurnOfAShortOne) {

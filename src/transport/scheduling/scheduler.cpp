@@ -156,7 +156,7 @@ void Scheduler::queue_with_credit(std::uint32_t index, float max_turn_count) {
   queue_.push(key, index);
 }
 
-void Scheduler::finish_turn(float turn_share) {
+void Scheduler::finish_turn(float turn_share, bool is_peer_full) {
   auto [key, index] = queue_.pop_first();
   Entry& entry = entries_[index];
   virtual_time_ = std::max(virtual_time_, key);
@@ -169,7 +169,7 @@ void Scheduler::finish_turn(float turn_share) {
     --scheduled_count_;
     return;
   }
-  update_share(entry);
+  update_share(entry, is_peer_full);
   key += convert_to_key(turn_share * compute_interval(entry)) + 1;
   if (is_posting && is_deferred(entry)) [[unlikely]] {
     key = virtual_time_ + convert_to_key(collective_.interval);
@@ -206,13 +206,13 @@ std::uint32_t Scheduler::remove_first(State state) {
 // Shares follow the backlogs, so that a connection that was held back catches up: near its end, or
 // beside an all-to-all with a hint as soon as it lags by two turns. Those that do not keep their
 // order.
-void Scheduler::update_share(Entry& entry) {
+void Scheduler::update_share(Entry& entry, bool is_peer_full) {
   float size = entry.posted_size.decode();
   if (entry.is_chained) [[unlikely]] {
     size = entry.share.size.decode();
   } else if (collective_.start_time == 0) {
     size = std::min(size, 3 * entry.backlog);
-  } else if (!collective_.is_paced && collective_.unposted_count == 0) {
+  } else if (!collective_.is_paced && collective_.unposted_count == 0 && !is_peer_full) {
     // The sizes leave the sum in the last round, but its turns are as dense as those of any other.
     const float backlog_sum = std::max(static_cast<float>(backlog_sum_), 1.0F);
     const float excess = entry.backlog - 2 * kMaxStripeSize * entry.packet_size.decode();

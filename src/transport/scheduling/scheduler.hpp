@@ -78,8 +78,8 @@ class Scheduler {
   [[nodiscard]] bool has_queued_connection() const { return !queue_.is_empty(); }
   // The connection whose turn it is. This and the next three require has_queued_connection().
   [[nodiscard]] std::uint32_t get_first() const { return queue_.get_first().index; }
-  // It has used `turn_share` of a full turn.
-  void finish_turn(float turn_share);
+  // It has used `turn_share` of a full turn. With `is_peer_full`, it does not catch up.
+  void finish_turn(float turn_share, bool is_peer_full = false);
   void suspend_first() {
     remove_first(State::kIdle);
     --scheduled_count_;
@@ -214,7 +214,7 @@ class Scheduler {
   [[nodiscard]] static float record_chain(Entry& entry, std::uint32_t successor_count,
                                           float wire_size);
   void queue_with_credit(std::uint32_t index, float max_turn_count);
-  void update_share(Entry& entry);
+  void update_share(Entry& entry, bool is_peer_full = false);
   [[nodiscard]] bool is_deferred(const Entry& entry) const;
   [[gnu::noinline]] void resume_deferred_connections(std::uint32_t peer_count);
   std::uint32_t remove_first(State state);
