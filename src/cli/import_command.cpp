@@ -196,6 +196,13 @@ class ImportCommand : public Command {
 
   // Before the conversion, which can take long, and before any output is written.
   void check_output_paths(const std::filesystem::path& graph_path) const {
+    const auto is_node_map = [&](const std::filesystem::path& path) {
+      return std::filesystem::absolute(path).lexically_normal() ==
+             std::filesystem::absolute(node_map_path_).lexically_normal();
+    };
+    if (!node_map_path_.empty() && (is_node_map(output_path_) || is_node_map(graph_path))) {
+      throw_option_error("--node-map", node_map_path_.string(), "it is another output file");
+    }
     for (const auto& [option, path] : {std::pair{"--output", output_path_},
                                        {"--output", graph_path},
                                        {"--node-map", node_map_path_}}) {
@@ -205,6 +212,9 @@ class ImportCommand : public Command {
       std::error_code error;
       if (std::filesystem::equivalent(input_path_, path, error)) {
         throw_option_error(option, path.string(), "it is the workload file");
+      }
+      if (std::filesystem::equivalent(chakra_options_.group_path, path, error)) {
+        throw_option_error(option, path.string(), "it is the file of --groups");
       }
       if (!overwrites_ && std::filesystem::exists(std::filesystem::symlink_status(path, error))) {
         throw InputError(fmt::format("{} exists; pass --overwrite to replace it", path.string()));

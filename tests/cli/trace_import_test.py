@@ -246,5 +246,6 @@ class GoalTest(CliTestCase):
 
         self.assertIn("ring.graph exists", self.run_spray(*arguments, expected_status=2))
         self.assertFalse((self.directory / "ring.toml").exists())
+        self.run_spray(*arguments, "--overwrite", "--node-map=./ring.graph", expected_status=2)
         self.run_spray(*arguments, "--overwrite")
         self.assertIn("compute 7ms", self.read_file("ring.graph"))

@@ -42,6 +42,41 @@ class ImportTest(CliTestCase):
         self.assertEqual(actual_files, expected_files)
 
 
+class CollectiveTest(CliTestCase):
+    def run_blocks(self, blocks: str) -> Any:
+        fabric = "fabric = { hosts = 33, nics_per_host = 2, nics_per_leaf = 8 }"
+        self.write_file("job.toml", f"{fabric}\ntraffic = [{blocks}]\n")
+        self.compute_digest("job.toml")
+        summary = self.read_summary("last")
+        self.assertLessEqual(summary["steps"][0]["ideal_ns"], summary["steps"][0]["slowest_ns"])
+        return summary
+
+    def test_each_schedule_moves_its_bytes(self) -> None:
+        step_times = []
+        for keys, pass_count in [
+            ('pattern = "all-reduce"', 2),
+            ('pattern = "all-reduce", algorithm = "tree"', 2),
+            ('pattern = "all-gather", channels = 3', 1),
+            ('pattern = "broadcast", root = 15', 1),
+            ('pattern = "reduce", placement = "random"', 1),
+        ]:
+            summary = self.run_blocks(f"{{ {keys}, size = 100001, group_size = 16 }}")
+
+            # Two groups on two rails; the last host is alone.
+            self.assertEqual(summary["writes"]["ok_bytes"], 4 * pass_count * 15 * 100001, keys)
+            step_times.append(summary["steps"][0]["slowest_ns"])
+        self.assertLess(step_times[1], step_times[0] / 2)
+
+    def test_a_transposed_block_returns_the_bytes_of_its_original(self) -> None:
+        summary = self.run_blocks(
+            '{ name = "out", pattern = "all-to-all", size = [1000, 90000], skew = 1.5 },'
+            '{ pattern = "all-to-all", transpose = "out", after = "out" }'
+        )
+
+        dispatch, combine = summary["traffic"]
+        self.assertEqual(combine["writes"]["ok_bytes"], dispatch["writes"]["ok_bytes"])
+
+
 class PipelineTest(CliTestCase):
     def run_pipeline(self, stages: int, virtual_stages: int, task_times_ms: list[int]) -> Any:
         """Each stage has two hosts. Each task takes its time in both passes."""
