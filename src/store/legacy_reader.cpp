@@ -169,6 +169,12 @@ std::vector<std::string> infer_run_files(const AnchoredPath& directory, const js
   if (text.find("\nwrites = false\n") == std::string::npos) {
     names.insert(names.begin() + 1, kWritesName);
   }
+  if (text.find("\npattern = \"graph\"\n") != std::string::npos) {
+    names.insert(names.begin() + 1, kIterationsName);
+    if (std::ranges::count(names, kWritesName) != 0) {
+      names.insert(names.begin() + 1, kNodesName);
+    }
+  }
   return names;
 }
 
@@ -183,8 +189,10 @@ Record infer_run_record(const AnchoredPath& directory, const json& summary) {
 }
 
 bool check_inferred_rows(const AnchoredPath& directory, const json& summary) {
-  for (const char* name : {kWritesName, kThroughputName}) {
-    if (!read_regular_file(directory / name, 1).empty() &&
+  for (const char* name : {kWritesName, kThroughputName, kNodesName}) {
+    // Other runs have no such file, so one of that name is the user's.
+    const bool is_output = name != std::string_view(kNodesName) || summary.at("run").value("csv_bytes", json()).contains(name);
+    if (is_output && !read_regular_file(directory / name, 1).empty() &&
         contradicts_summary(directory, name, summary)) {
       throw_changed_result_error(name);
     }

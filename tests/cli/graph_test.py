@@ -117,6 +117,15 @@ class ExecutionTest(GraphTestCase):
         self.assertEqual(summary["steps"][0]["slowest_ns"], 3_004_000)
         self.assertEqual(summary["steps"][0]["critical_path"]["intra_host_ns"], 3_004_000)
 
+    def test_another_run_replaces_the_files_of_a_copy_without_its_record(self) -> None:
+        self.write_file("a.graph", format_graph(4, "all-gather 1MiB slot 0"))
+        self.run_scenario(FABRIC + format_job("a"))
+        (self.directory / "out/.spray-run").unlink()
+        self.run_scenario(FABRIC + "traffic = [{ pattern = 'ring', size = '1KiB' }]")
+        for name in ("nodes.csv", "iterations.csv"):
+            self.assertEqual(len(list(self.directory.glob(f"out/*/{name}"))), 1)
+            self.assertFalse((self.directory / "out" / name).exists())
+
     def test_a_forecast_is_refused(self) -> None:
         self.write_file("a.graph", format_graph(4, "all-gather 1MiB slot 0"))
         self.write_file("job.toml", FABRIC + format_job("a"))
