@@ -191,7 +191,8 @@ Record infer_run_record(const AnchoredPath& directory, const json& summary) {
 bool check_inferred_rows(const AnchoredPath& directory, const json& summary) {
   for (const char* name : {kWritesName, kThroughputName, kNodesName}) {
     // Other runs have no such file, so one of that name is the user's.
-    const bool is_output = name != std::string_view(kNodesName) || summary.at("run").value("csv_bytes", json()).contains(name);
+    const bool is_output = name != std::string_view(kNodesName) ||
+                           summary.at("run").value("csv_bytes", json()).contains(name);
     if (is_output && !read_regular_file(directory / name, 1).empty() &&
         contradicts_summary(directory, name, summary)) {
       throw_changed_result_error(name);

@@ -40,6 +40,9 @@ std::uint64_t RingSchedule::get_chunk_size(std::uint64_t size, std::uint32_t mem
 }
 
 std::uint64_t RingSchedule::get_size(std::uint32_t destination, std::uint32_t index) const {
+  if (channel_count_ == 1) {
+    return get_chunk_size(size_, member_count_, destination, index);
+  }
   return get_chunk_size(get_part_size(size_, channel_count_, index % channel_count_), member_count_,
                         destination, index / channel_count_);
 }

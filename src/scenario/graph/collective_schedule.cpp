@@ -112,6 +112,10 @@ Transfer CollectiveSchedule::convert_transfer(Transfer transfer, std::uint32_t m
 }
 
 Transfer CollectiveSchedule::get_send(std::uint32_t member, std::uint32_t index) const {
+  if (members_per_host_ == 1) {
+    return std::visit([&](const auto& algorithm) { return algorithm.get_send(member, index); },
+                      algorithm_);
+  }
   const std::uint32_t local_count = count_local_transfers();
   if (index < local_count) {
     return get_local_transfer(member, index + 1, index);
@@ -128,6 +132,10 @@ Transfer CollectiveSchedule::get_send(std::uint32_t member, std::uint32_t index)
 }
 
 Transfer CollectiveSchedule::get_receive(std::uint32_t member, std::uint32_t index) const {
+  if (members_per_host_ == 1) {
+    return std::visit([&](const auto& algorithm) { return algorithm.get_receive(member, index); },
+                      algorithm_);
+  }
   const std::uint32_t host = member / members_per_host_;
   const std::uint32_t local_count = count_local_transfers();
   if (index < local_count) {

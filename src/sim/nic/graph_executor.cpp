@@ -24,7 +24,7 @@ template <typename Rank>
 metrics::NodeTimes* find_node_times(Rank& rank, NodeIndex node) {
   return rank.record.nodes.empty() ? nullptr
                                    : &rank.record.nodes[rank.layout->get_instance_index(
-                                         {rank.segment->member, rank.get_iteration(), node})];
+                                         {rank.segment.member, rank.get_iteration(), node})];
 }
 
 }  // namespace
@@ -33,7 +33,7 @@ GraphExecutor::GraphExecutor(LeafState& leaf, NicId nic) : leaf_(&leaf), nic_(ni
   const workload::TrafficPlan& plan = leaf.environment->plan;
   for (const Segment& segment : plan.get_segments(nic)) {
     if (const workload::GraphLayout* layout = plan.find_graph_layout(segment.traffic_block)) {
-      ranks_.push_back({.segment = &segment,
+      ranks_.push_back({.segment = segment,
                         .layout = layout,
                         .program = &layout->get_graph().get_program(segment.member)});
     }
@@ -58,15 +58,15 @@ std::uint64_t GraphExecutor::estimate_memory_size(const workload::TrafficPlan& p
 
 GraphExecutor::Rank& GraphExecutor::get_rank(std::uint32_t traffic_block) {
   return *std::ranges::lower_bound(ranks_, traffic_block, {},
-                                   [](const Rank& rank) { return rank.segment->traffic_block; });
+                                   [](const Rank& rank) { return rank.segment.traffic_block; });
 }
 
 void GraphExecutor::start_step() {
   SPRAY_CHECK(events_.empty());
   const workload::TrafficPlan& plan = leaf_->environment->plan;
   for (Rank& rank : ranks_) {
-    const Segment& segment = *rank.segment;
-    rank = {.segment = &segment, .layout = rank.layout, .program = rank.program};
+    const Segment segment = rank.segment;
+    rank = {.segment = segment, .layout = rank.layout, .program = rank.program};
     if (!plan.is_posted(leaf_->step, segment.traffic_block)) {
       continue;
     }
@@ -94,7 +94,7 @@ void GraphExecutor::schedule_start(std::uint32_t traffic_block, Picoseconds read
 
 void GraphExecutor::handle_crash(Picoseconds now) {
   for (Rank& rank : ranks_) {
-    const Segment& segment = *rank.segment;
+    const Segment& segment = rank.segment;
     if (rank.is_open && !rank.record.iterations.empty() &&
         rank.released_write_count != segment.outgoing_end - segment.outgoing_begin &&
         leaf_->environment->plan.get_config(segment.traffic_block).pattern ==
@@ -116,18 +116,13 @@ void GraphExecutor::cancel_ranks() {
 std::vector<metrics::RankRecord> GraphExecutor::take_records() {
   std::vector<metrics::RankRecord> records;
   for (Rank& rank : ranks_) {
-    if (leaf_->environment->plan.is_posted(leaf_->step, rank.segment->traffic_block)) {
+    if (leaf_->environment->plan.is_posted(leaf_->step, rank.segment.traffic_block)) {
       std::ranges::sort(rank.record.intra_host_deliveries, {},
                         &metrics::IntraHostDelivery::receive_index);
       records.push_back(std::exchange(rank.record, {}));
     }
   }
   return records;
-}
-
-void GraphExecutor::clear_results() {
-  results_.released_writes.clear();
-  results_.ended_blocks.clear();
 }
 
 void GraphExecutor::add_event(const Rank& rank, Picoseconds time, EventKind kind,
@@ -171,7 +166,7 @@ void GraphExecutor::handle_event(const Event& event, Picoseconds now) {
       start_iteration(rank, now);
       break;
     case EventKind::kComputeEnd:
-      ended_nodes_.push_back(index);
+      leaf_->graph_work.ended_nodes.push_back(index);
       break;
     case EventKind::kIntraHostSendEnd:
       count_finished_transfer(rank, index);
@@ -180,21 +175,21 @@ void GraphExecutor::handle_event(const Event& event, Picoseconds now) {
       if (!rank.record.nodes.empty()) {
         rank.record.intra_host_deliveries.push_back({index, event.time, now});
       }
-      deliver_transfer(rank, rank.layout->find_receive(rank.segment->member, index), now);
+      deliver_transfer(rank, rank.layout->find_receive(rank.segment.member, index), now);
       break;
   }
 }
 
 bool GraphExecutor::handle_success(std::uint32_t outgoing_index, Picoseconds now) {
   const auto rank = std::ranges::upper_bound(
-      ranks_, outgoing_index, {}, [](const Rank& other) { return other.segment->outgoing_end; });
-  if (rank == ranks_.end() || outgoing_index < rank->segment->outgoing_begin) {
+      ranks_, outgoing_index, {}, [](const Rank& other) { return other.segment.outgoing_end; });
+  if (rank == ranks_.end() || outgoing_index < rank->segment.outgoing_begin) {
     return false;
   }
   if (rank->is_open) {
     count_finished_transfer(*rank, rank->layout
-                                       ->find_write(rank->segment->member, EdgeDirection::kOutgoing,
-                                                    outgoing_index - rank->segment->outgoing_begin)
+                                       ->find_write(rank->segment.member, EdgeDirection::kOutgoing,
+                                                    outgoing_index - rank->segment.outgoing_begin)
                                        .part.instance.node);
     advance_rank(*rank, now);
   }
@@ -203,15 +198,15 @@ bool GraphExecutor::handle_success(std::uint32_t outgoing_index, Picoseconds now
 
 bool GraphExecutor::handle_delivery(std::uint32_t incoming_index, Picoseconds now) {
   const auto rank = std::ranges::upper_bound(
-      ranks_, incoming_index, {}, [](const Rank& other) { return other.segment->incoming_end; });
-  if (rank == ranks_.end() || incoming_index < rank->segment->incoming_begin) {
+      ranks_, incoming_index, {}, [](const Rank& other) { return other.segment.incoming_end; });
+  if (rank == ranks_.end() || incoming_index < rank->segment.incoming_begin) {
     return false;
   }
   // A write can be delivered after its timeout, and so after the cancellation.
   if (rank->is_open) {
     deliver_transfer(*rank,
-                     rank->layout->find_write(rank->segment->member, EdgeDirection::kIncoming,
-                                              incoming_index - rank->segment->incoming_begin),
+                     rank->layout->find_write(rank->segment.member, EdgeDirection::kIncoming,
+                                              incoming_index - rank->segment.incoming_begin),
                      now);
     advance_rank(*rank, now);
   }
@@ -219,14 +214,15 @@ bool GraphExecutor::handle_delivery(std::uint32_t incoming_index, Picoseconds no
 }
 
 void GraphExecutor::advance_rank(Rank& rank, Picoseconds now) {
+  GraphWork& work = leaf_->graph_work;
   while (rank.is_open && !rank.record.iterations.empty()) {
-    if (!ended_nodes_.empty()) {
-      const NodeIndex node = ended_nodes_.back();
-      ended_nodes_.pop_back();
+    if (!work.ended_nodes.empty()) {
+      const NodeIndex node = work.ended_nodes.back();
+      work.ended_nodes.pop_back();
       end_node(rank, node, now);
-    } else if (!changed_streams_.empty()) {
-      Stream& stream = rank.streams[changed_streams_.back()];
-      changed_streams_.pop_back();
+    } else if (!work.changed_streams.empty()) {
+      Stream& stream = rank.streams[work.changed_streams.back()];
+      work.changed_streams.pop_back();
       if (!stream.is_busy && !stream.ready_nodes.empty()) {
         stream.is_busy = true;
         std::ranges::pop_heap(stream.ready_nodes, std::greater{});
@@ -260,7 +256,7 @@ void GraphExecutor::end_iteration(Rank& rank, Picoseconds now) {
   rank.is_open = false;
   --leaf_->progress.blocked_count;
   leaf_->progress.last_completion_time = std::max(leaf_->progress.last_completion_time, now);
-  results_.ended_blocks.push_back(rank.segment->traffic_block);
+  leaf_->graph_work.ended_blocks.push_back(rank.segment.traffic_block);
 }
 
 void GraphExecutor::account_time(Rank& rank, Picoseconds now) {
@@ -282,7 +278,7 @@ void GraphExecutor::release_node(Rank& rank, NodeIndex node, const graph::Operat
     std::vector<NodeIndex>& ready_nodes = rank.streams[operation.stream].ready_nodes;
     ready_nodes.push_back(node);
     std::ranges::push_heap(ready_nodes, std::greater{});
-    changed_streams_.push_back(operation.stream);
+    leaf_->graph_work.changed_streams.push_back(operation.stream);
   }
 }
 
@@ -293,9 +289,9 @@ void GraphExecutor::start_compute(Rank& rank, NodeIndex node, const graph::Opera
   if (metrics::NodeTimes* times = find_node_times(rank, node)) {
     times->start = now;
   }
-  if (const Picoseconds duration = rank.layout->compute_duration(rank.segment->member, operation);
+  if (const Picoseconds duration = rank.layout->compute_duration(rank.segment.member, operation);
       duration.count() == 0) {
-    ended_nodes_.push_back(node);
+    leaf_->graph_work.ended_nodes.push_back(node);
   } else {
     add_event(rank, add_duration(now, duration), EventKind::kComputeEnd, node);
   }
@@ -307,7 +303,7 @@ void GraphExecutor::start_communication(Rank& rank, NodeIndex node, Picoseconds 
   if (metrics::NodeTimes* times = find_node_times(rank, node)) {
     times->start = now;
   }
-  const NodePart part = rank.layout->get_part({rank.segment->member, rank.get_iteration(), node});
+  const NodePart part = rank.layout->get_part({rank.segment.member, rank.get_iteration(), node});
   std::uint32_t remaining_count = part.get_send_count();
   for (std::uint32_t index = 0; index < part.get_receive_count(); ++index) {
     remaining_count += rank.is_delivered(part.position.get_receive_index(index)) ? 0 : 1;
@@ -329,7 +325,7 @@ void GraphExecutor::end_node(Rank& rank, NodeIndex node, Picoseconds now) {
     --rank.running_compute_count;
     if (const std::uint16_t stream = ended.operation->stream; stream != 0) {
       rank.streams[stream].is_busy = false;
-      changed_streams_.push_back(stream);
+      leaf_->graph_work.changed_streams.push_back(stream);
     }
   }
   if (metrics::NodeTimes* times = find_node_times(rank, node)) {
@@ -384,8 +380,8 @@ void GraphExecutor::try_start_send(Rank& rank, const NodePart& part, std::uint32
     send_inside_host(rank, part, send, now);
   } else {
     ++rank.released_write_count;
-    results_.released_writes.push_back(rank.segment->outgoing_begin +
-                                       part.position.get_outgoing_index(index));
+    leaf_->graph_work.released_writes.push_back(rank.segment.outgoing_begin +
+                                                part.position.get_outgoing_index(index));
   }
 }
 
@@ -401,7 +397,7 @@ void GraphExecutor::send_inside_host(Rank& rank, const NodePart& part, const Tra
   leaf_->outbox.push_back(LeafMessage::make_intra_host_transfer(
       add_duration(end_time, layout.get_intra_host_latency()),
       leaf_->environment->topology->get_location(destination).leaf, destination,
-      rank.segment->traffic_block, layout.get_position(peer).get_receive_index(send.peer_index)));
+      rank.segment.traffic_block, layout.get_position(peer).get_receive_index(send.peer_index)));
   ++leaf_->progress.open_count;
   if (end_time == now) {
     count_finished_transfer(rank, part.instance.node);
@@ -413,7 +409,7 @@ void GraphExecutor::send_inside_host(Rank& rank, const NodePart& part, const Tra
 void GraphExecutor::count_finished_transfer(Rank& rank, NodeIndex node) {
   if (--rank.nodes.find(node)->remaining_count == 0) {
     rank.nodes.erase(node);
-    ended_nodes_.push_back(node);
+    leaf_->graph_work.ended_nodes.push_back(node);
   }
 }
 

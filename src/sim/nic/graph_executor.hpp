@@ -14,16 +14,10 @@ namespace spray::nic {
 // Runs the programs of one NIC's ranks, one for each graph block that the NIC is in. Its state
 // covers only the nodes that are running or have an ended predecessor, and a bit for each receive.
 //
-// The caller passes times that never decrease. A failed write is not reported: whatever depends on
-// it never starts.
+// The caller passes times that never decrease, and takes the results of each call from
+// LeafState::graph_work. A failed write is not reported: whatever depends on it never starts.
 class GraphExecutor {
  public:
-  // What the calls since the last clear_results ask of the NIC, at their time.
-  struct Results {
-    std::vector<std::uint32_t> released_writes;  // Outgoing indexes of the NIC.
-    std::vector<std::uint32_t> ended_blocks;
-  };
-
   // `leaf` must outlive the executor.
   GraphExecutor(LeafState& leaf, NicId nic);
 
@@ -47,9 +41,6 @@ class GraphExecutor {
   bool handle_delivery(std::uint32_t incoming_index, Picoseconds now);
   // Takes a transfer from a rank of the same host, before its delivery time.
   void add_intra_host_transfer(const LeafMessage& message);
-
-  [[nodiscard]] const Results& get_results() const { return results_; }
-  void clear_results();
 
   // Call at the end of the step.
   [[nodiscard]] std::vector<metrics::RankRecord> take_records();
@@ -98,7 +89,7 @@ class GraphExecutor {
   };
 
   struct Rank {
-    const workload::TrafficPlan::Segment* segment;
+    workload::TrafficPlan::Segment segment;
     const workload::GraphLayout* layout;
     const graph::Program* program;
     bool is_open =
@@ -133,7 +124,7 @@ class GraphExecutor {
   void add_event(const Rank& rank, Picoseconds time, EventKind kind, std::uint64_t index);
   void handle_event(const Event& event, Picoseconds now);
 
-  // Handles `ended_nodes_` and everything that follows from them at `now`.
+  // Handles the ended nodes and everything that follows from them at `now`.
   void advance_rank(Rank& rank, Picoseconds now);
   void start_iteration(Rank& rank, Picoseconds now);
   void end_iteration(Rank& rank, Picoseconds now);
@@ -157,10 +148,6 @@ class GraphExecutor {
   NicId nic_;
   std::vector<Rank> ranks_;    // Ordered by traffic block.
   std::vector<Event> events_;  // A min-heap. Each counts as open in the leaf's progress.
-  // These are empty between calls.
-  std::vector<graph::NodeIndex> ended_nodes_;
-  std::vector<std::uint16_t> changed_streams_;
-  Results results_;
 };
 
 }  // namespace spray::nic

@@ -24,6 +24,16 @@ struct StepProgress {
   }
 };
 
+// The lists of a GraphExecutor, which are empty between two events. Shared, they stay in the cache.
+struct GraphWork {
+  // What a call asks of its NIC, at the time of the call.
+  std::vector<std::uint32_t> released_writes;  // Outgoing indexes.
+  std::vector<std::uint32_t> ended_blocks;
+  // Of the rank that a call advances.
+  std::vector<std::uint32_t> ended_nodes;
+  std::vector<std::uint16_t> changed_streams;
+};
+
 // The state that the NICs of one leaf share.
 struct LeafState {
   LeafState(const Environment& run_environment, std::uint32_t leaf)
@@ -36,6 +46,7 @@ struct LeafState {
   Picoseconds step_start_time{0};
   StepProgress progress;
   std::vector<LeafMessage> outbox;
+  GraphWork graph_work;
 
   template <typename Archive>
   void visit_state(Archive& archive) {

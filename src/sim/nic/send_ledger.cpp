@@ -151,16 +151,18 @@ void SendLedger::count_finished_write(std::uint32_t traffic_block, Picoseconds n
 }
 
 void SendLedger::apply_graph_results(Picoseconds now) {
-  for (const std::uint32_t index : graphs_->get_results().released_writes) {
+  GraphWork& work = leaf_->graph_work;
+  for (const std::uint32_t index : work.released_writes) {
     states_[index] = WriteState::kScheduled;
     --leaf_->progress.blocked_count;
     ++leaf_->progress.open_count;
     schedule_.add_released_write(index, now);
   }
-  for (const std::uint32_t traffic_block : graphs_->get_results().ended_blocks) {
+  for (const std::uint32_t traffic_block : work.ended_blocks) {
     count_finished_write(traffic_block, now);
   }
-  graphs_->clear_results();
+  work.released_writes.clear();
+  work.ended_blocks.clear();
   update_next_post_time();
 }
 
