@@ -66,3 +66,8 @@ its own at once and the others a round trip late. Any activator can be the k-th,
 
 Its checker compares every node's times with its program and its writes' records, and the critical path with the step. 11,000 seeds found no defect in the executor.
 One of the first 100 differed from the oracle by two probes. The oracle still signalled a NIC whose only deadline was a health scan, which the engine had stopped doing; a long compute node exposed that.
+
+## The critical path
+
+It walks back through each node's recorded start and end, and the writes' chain records. A write's time on the wire first counted only the block's writes that were posted after its release.
+A tree of 256 MiB on an idle fabric then showed 23% of queueing, which was its own earlier chunks. With every write that is delivered during the wait, that is 1%, and 28% on leaves oversubscribed by 4:1.

@@ -290,7 +290,7 @@ class PathTracer final : private GraphPathVisitor {
     if (block.has_graph()) {
       const auto sum_size = [&](EdgeDirection direction) {
         return graph_paths_.at(write.traffic_block)
-            .sum_concurrent_size(event, release_time, direction, scenario_->transport.mtu);
+            .sum_concurrent_size(*scenario_, *topology_, event, release_time, direction);
       };
       return {load,
               {{ResourceKind::kNicOutbound, write.source}, sum_size(EdgeDirection::kOutgoing)},

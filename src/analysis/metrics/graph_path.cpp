@@ -1,6 +1,7 @@
 #include "analysis/metrics/graph_path.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "analysis/metrics/path_latency.hpp"
 
@@ -159,8 +160,9 @@ const IntraHostDelivery& GraphPath::find_intra_host_delivery(graph::Rank rank,
                                    &IntraHostDelivery::receive_index);
 }
 
-std::uint64_t GraphPath::sum_concurrent_size(const WriteEvent& event, Picoseconds release_time,
-                                             EdgeDirection direction, std::uint32_t mtu) {
+std::uint64_t GraphPath::sum_concurrent_size(const Scenario& scenario, const Topology& topology,
+                                             const WriteEvent& event, Picoseconds release_time,
+                                             EdgeDirection direction) {
   const NicId nic =
       direction == EdgeDirection::kOutgoing ? event.write.source : event.write.destination;
   const auto [entry, is_new] = posted_writes_.try_emplace({nic, direction});
@@ -170,13 +172,21 @@ std::uint64_t GraphPath::sum_concurrent_size(const WriteEvent& event, Picosecond
          index_->list_events(plan_->get_segment(nic, traffic_block_), direction)) {
       writes.push_back({other.record.post_time, other.record.delivery_time, other.write.size});
     }
-    std::ranges::sort(writes, {}, &PostedWrite::post_time);
+    std::ranges::sort(writes, {}, &PostedWrite::delivery_time);
   }
-  const Picoseconds end_time = event.record.delivery_time;
+  const Picoseconds first_arrival =
+      release_time + get_data_latency(scenario, topology.get_distance(event.write.source,
+                                                                      event.write.destination));
+  const double bytes_per_picosecond = std::popcount(topology.get_location(nic).plane_mask) *
+                                      scenario.fabric.link_rate.get_bytes_per_picosecond();
   std::uint64_t size = 0;
-  for (auto write = std::ranges::lower_bound(writes, release_time, {}, &PostedWrite::post_time);
-       write != writes.end() && write->post_time < end_time; ++write) {
-    size += write->delivery_time <= end_time ? get_wire_size(write->size, mtu) : 0;
+  for (auto write =
+           std::ranges::lower_bound(writes, first_arrival, {}, &PostedWrite::delivery_time);
+       write != writes.end() && write->delivery_time <= event.record.delivery_time; ++write) {
+    const std::uint64_t wire_size = get_wire_size(write->size, scenario.transport.mtu);
+    const auto max_size = static_cast<std::uint64_t>(
+        bytes_per_picosecond * static_cast<double>((write->delivery_time - first_arrival).count()));
+    size += write->post_time >= release_time ? wire_size : std::min(wire_size, max_size);
   }
   return size;
 }

@@ -44,10 +44,12 @@ class GraphPath {
   // Walks back from the end of `rank` to the start of a rank, and returns that one.
   graph::Rank trace_rank(graph::Rank rank, GraphPathVisitor& visitor);
 
-  // The wire bytes of the block's writes at one end of `event` that were posted from `release_time`
-  // on, and delivered by the time of its delivery.
-  std::uint64_t sum_concurrent_size(const WriteEvent& event, Picoseconds release_time,
-                                    workload::EdgeDirection direction, std::uint32_t mtu);
+  // The wire bytes of the block's writes at one end of `event` that were delivered between
+  // `release_time` and its delivery. Of a write that was posted earlier, only those that the ports
+  // can have carried in that time count.
+  std::uint64_t sum_concurrent_size(const Scenario& scenario, const Topology& topology,
+                                    const WriteEvent& event, Picoseconds release_time,
+                                    workload::EdgeDirection direction);
 
  private:
   // The delivery of a send, or its end at the sender.
