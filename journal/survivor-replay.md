@@ -59,3 +59,6 @@ The log now consists of segments of 2 MiB, which all threads touch before the fi
 
 The epoch after a loss still moves other leaves too. They replay on threads that would be idle, so that is the cheapest time for it.
 One machine keeps no logs by default, since they exclude the [shared outboxes](shared-outboxes.md), and neither does a sweep.
+
+A real power loss is silent, and the timeout alone would cost 6 to 8 s. The neighbors' reports of silence, which start a spare's replay, now end such an owner's membership after 1.5 to 2 s. Unlike a spare's replay, that is not harmless if the owner was only paused:
+it costs the replay, and a move back. So it waits about as long as a replay takes, and that worker's next wait is twice as long.

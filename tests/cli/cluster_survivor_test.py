@@ -48,6 +48,18 @@ class SlowSurvivorTest(ClusterTestCase):
         self.assert_undisturbed_steps(self.coordinator, 3, further_step_count=100)
         self.assert_no_fallback()
 
+    def test_a_silent_owner_is_replayed_before_its_timeout_and_returns(self) -> None:
+        self.start_cluster(4, *ENDLESS_OPTIONS, interval="300ms")
+        self.coordinator.wait_for_log(CHECKPOINT)
+        self.workers[2].send_signal(signal.SIGSTOP)
+        self.coordinator.wait_for_log("is lost: it is silent")
+        self.coordinator.wait_for_log("the owners keep 6 of 8 leaves")
+        self.coordinator.wait_for_log(CAUGHT_UP)
+        self.workers[2].send_signal(signal.SIGCONT)
+        self.coordinator.wait_for_log("has joined")
+        self.assert_undisturbed_steps(self.coordinator, 1, further_step_count=100)
+        self.assert_no_fallback()
+
     def test_a_replay_starts_from_time_zero_and_repeats_no_injected_fault(self) -> None:
         self.start_cluster(8, "--routing=cube", "--set=job.steps=200", interval="0s")
         self.kill_owner(5, "7")

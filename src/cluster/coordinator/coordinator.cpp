@@ -389,6 +389,13 @@ class Coordinator {
       return;
     }
     driver_->handle_tick(now);
+    // A queued report may end the silence. A sweep judges its workers itself.
+    if (driver_->is_running() && tasks_.is_empty() && options_.worker_group == nullptr) {
+      for (const std::uint64_t id : driver_->list_abandoned_owners(now)) {
+        handle_close(id, membership_.get_channel(id), CloseReason::kTimeout,
+                     "it is silent, and the others can replay its leaves");
+      }
+    }
     if (options_.handle_progress) {
       const WorkerProgress& progress = driver_->get_owner_worker(0).progress;
       options_.handle_progress({static_cast<std::uint32_t>(progress.step), progress.time,

@@ -320,6 +320,7 @@ WorkerRecord& EpochDriver::get_owner_worker(std::uint32_t rank) const {
 
 void EpochDriver::handle_report(std::uint64_t worker_id, std::uint64_t report_tag,
                                 ReportBody body) {
+  membership_.get_worker(worker_id).last_report_time = Clock::now();
   if (auto* const reply = std::get_if<RelayedImage>(&body)) {  // Its holder needs no role.
     image_relay_.handle_image(worker_id, std::move(*reply));
     return;

@@ -53,6 +53,10 @@ class EpochDriver {
   // Ignores a report of an earlier role. Throws RunError if the run cannot finish.
   void handle_report(std::uint64_t worker_id, std::uint64_t report_tag, ReportBody body);
 
+  // See ReplicaSet.
+  [[nodiscard]] std::vector<std::uint64_t> list_abandoned_owners(Clock::time_point now) const {
+    return replicas_.list_abandoned_owners(now);
+  }
   void handle_worker_loss(std::uint64_t worker_id);
   // Jumps ahead if the new worker completes a checkpoint that the epoch could not start from.
   void handle_worker_join(Clock::time_point now);

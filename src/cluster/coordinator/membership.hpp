@@ -28,6 +28,7 @@ struct WorkerRecord {
   std::uint32_t failed_transfer_count = 0;  // Of images to the coordinator.
   bool has_successor = false;               // A later process has taken over its history.
   bool has_presumed_successor = false;      // The same, but with another state directory.
+  Clock::time_point last_report_time;
   WorkerProgress progress;
   WorkerProgress earlier_progress;  // See start_measurement.
   // As an owner, relative to the median worker. It replaces the benchmark's speed.

@@ -188,6 +188,18 @@ bool Planner::is_required(std::uint64_t worker_id, const Plan& previous_plan,
   return !propose_plan_for(workers, {}, previous_plan, now);
 }
 
+bool Planner::can_continue_without(std::span<const std::uint64_t> worker_ids, const Plan& plan,
+                                   Clock::time_point now) const {
+  Workers workers = list_healthy_workers(now);
+  for (const std::uint64_t id : worker_ids) {
+    std::erase(workers, &membership_.get_worker(id));
+  }
+  const IndexLists holders = find_image_holders(workers, plan.checkpoint);
+  return holders.size() == plan.checkpoint.image_checksums.size() &&
+         std::ranges::none_of(holders, std::ranges::empty) &&
+         propose_plan_for(workers, {}, plan, now);
+}
+
 Planner::Workers Planner::list_healthy_workers(Clock::time_point now) const {
   Workers workers = membership_.list_connected_workers();
   std::erase_if(workers, [now](const auto* worker) { return worker->quarantine_end > now; });

@@ -71,6 +71,10 @@ class Planner {
   [[nodiscard]] bool is_required(std::uint64_t worker_id, const Plan& previous_plan,
                                  Clock::time_point now) const;
 
+  // Whether the other workers that are not quarantined have the memory, and the plan's checkpoint.
+  [[nodiscard]] bool can_continue_without(std::span<const std::uint64_t> worker_ids,
+                                          const Plan& plan, Clock::time_point now) const;
+
   // The expected time of the plan's slowest owner, in an arbitrary unit.
   [[nodiscard]] double estimate_makespan(const Plan& plan) const;
 

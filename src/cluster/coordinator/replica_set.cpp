@@ -20,6 +20,9 @@ constexpr std::uint64_t kFreeMemoryPerBuffer = 4;
 constexpr std::uint64_t kPrefaultPerLeafByte = 4;
 constexpr std::uint64_t kMaxPrefaultSizePerThread = std::uint64_t{480} << 20;
 
+// A replay takes seconds however short the timeout is, so no shorter silence justifies one.
+constexpr Milliseconds kMinAbandonTimeout = std::chrono::seconds{6};
+
 // For one rank between two checkpoints. Further failures end the epoch.
 constexpr std::uint32_t kMaxReplayCount = 3;
 
@@ -168,7 +171,7 @@ bool ReplicaSet::remove_replica(Replica replica, bool has_failed) {
 
 void ReplicaSet::handle_silence(const Replica& reporter, const PeerSilence& report) {
   const auto entry = states_.find(report.peer);
-  if (!plan_.recovers_locally || entry == states_.end()) {
+  if (!plan_.reports_silence() || entry == states_.end()) {
     return;
   }
   if (report.is_silent != 0) {
@@ -209,7 +212,9 @@ void ReplicaSet::update_suspicion(Replica peer) {
   log_event(fmt::format("{} {}", get_worker(peer.member).format_name(),
                         is_silent ? "is silent" : "answers again"));
   if (is_silent) {
-    if (std::ranges::all_of(list_replicas(peer.rank),
+    state.suspicion_time = Clock::now();
+    if (plan_.recovers_locally &&
+        std::ranges::all_of(list_replicas(peer.rank),
                             [this](const Replica& other) { return is_suspected(other.member); })) {
       start_replay(peer.rank);
     }
@@ -222,6 +227,30 @@ void ReplicaSet::update_suspicion(Replica peer) {
     const Replica newest = list_replicas(peer.rank).back();
     SPRAY_CHECK(remove_replica(has_caught_up(newest) ? peer : newest));
   }
+}
+
+std::vector<std::uint64_t> ReplicaSet::list_abandoned_owners(Clock::time_point now) const {
+  if (!plan_.logs_leaves) {
+    return {};
+  }
+  std::vector<std::uint64_t> ids;
+  for (const Replica& replica : plan_.replicas) {
+    const ReplicaState& state = states_.at(replica.id);
+    if (!state.is_suspected) {
+      continue;
+    }
+    const WorkerRecord& worker = get_worker(replica.member);
+    const Milliseconds timeout =
+        std::max(plan_.members[replica.member].liveness.timeout, kMinAbandonTimeout);
+    // A worker reports four times in a timeout, and its neighbors suspect it after an eighth.
+    if (now >= state.suspicion_time + timeout / 8 && now >= worker.last_report_time + timeout / 3) {
+      ids.push_back(worker.description.id);
+    }
+  }
+  return !ids.empty() && 2 * ids.size() <= plan_.replicas.size() &&
+                 planner_.can_continue_without(ids, plan_, now)
+             ? ids
+             : std::vector<std::uint64_t>{};
 }
 
 void ReplicaSet::handle_finished_replay(const Replica& replica) {

@@ -63,6 +63,9 @@ class ReplicaSet {
   // Starts a replay for each rank whose replicas have all fallen silent, and removes the surplus
   // replica where one answers again. Call often.
   void update_suspicions();
+  // The ids of the workers to treat as lost before their timeout, because replaying their leaves
+  // from the others' logs should take less time than the wait.
+  [[nodiscard]] std::vector<std::uint64_t> list_abandoned_owners(Clock::time_point now) const;
   void handle_finished_replay(const Replica& replica);
   // Call when `plan` has a new checkpoint.
   void handle_checkpoint();
@@ -78,6 +81,7 @@ class ReplicaSet {
     Clock::time_point start_time;
     bool has_caught_up = false;
     bool is_suspected = false;
+    Clock::time_point suspicion_time;
     bool is_slow = false;  // It is removed when another replica of its rank has caught up.
     // For a replica that is to replace a slow one: when it is removed, unless it has taken over.
     Clock::time_point handover_deadline = Clock::time_point::max();

@@ -122,7 +122,7 @@ struct Plan {
   // traffic, so they can end earlier than their results say.
   Picoseconds min_step_start{0};
   bool serves_clients = false;
-  bool recovers_locally = false;  // Replicas log their messages and report silent neighbors.
+  bool recovers_locally = false;  // Replicas log their messages.
   bool logs_leaves = false;       // Otherwise, owners log their leaves' output: see OwnerState.
   // If not 0, the owners continue `kept_leaves` from their state in that epoch.
   std::uint64_t continued_epoch = 0;
@@ -132,6 +132,9 @@ struct Plan {
     return !kept_leaves.empty() && kept_leaves[leaf] != 0;
   }
   [[nodiscard]] bool keeps_any_leaf(std::uint32_t rank) const;
+
+  // Whether replicas report silent neighbors.
+  [[nodiscard]] bool reports_silence() const { return recovers_locally || logs_leaves; }
 
   // Whether all members share a machine.
   [[nodiscard]] bool has_one_machine() const;

@@ -55,7 +55,7 @@ void PeerMesh::connect_links() {
       connect_link(peer);
     }
   }
-  if (plan_->recovers_locally) {
+  if (plan_->reports_silence()) {
     handle_tick();
   }
 }
