@@ -131,3 +131,9 @@ Moving leaves off the stalling machines took the mean maximum from 53.5 to 35.2 
 It now measures the time since the last checkpoint, adds a standard deviation to a machine's time, and predicts the expected maximum. That also sees the gain where no single machine explains it: removing any one of five bad machines gained 2 to 12%.
 
 Moving leaves within an epoch, between checkpoints, was not built. Among 32 machines another turns bad every few seconds, and each move would pause all for about 0.35 s; on paper that leaves 14% at best.
+
+## Questions for 32 machines, again
+
+1. The main job's time with default options, beside the earlier build on the same machines, since clusters differ by a factor of two.
+2. What a power loss at full traffic adds, when one machine's 16 leaves are a thirty-second of the work and 30 others wait at the barrier.
+3. With 31 links a message is small enough to be copied through a third owner. Do those copies help or harm on stalling machines?

@@ -76,9 +76,17 @@ std::uint32_t get_usable_core_count() {
 }
 
 std::uint64_t get_available_memory_size(bool counts_swap) {
+  return std::min(get_address_space_limit(), get_shared_memory_size(counts_swap));
+}
+
+std::uint64_t get_address_space_limit() {
   rlimit address_space{};
   getrlimit(RLIMIT_AS, &address_space);
-  std::uint64_t size = address_space.rlim_cur;
+  return address_space.rlim_cur;
+}
+
+std::uint64_t get_shared_memory_size(bool counts_swap) {
+  std::uint64_t size = UINT64_MAX;
   if (const auto kibibytes = read_number("/proc/meminfo", "MemAvailable:")) {
     const auto swap_kibibytes = counts_swap ? read_number("/proc/meminfo", "SwapFree:") : 0;
     size = std::min(size, (*kibibytes + swap_kibibytes.value_or(0)) * 1024);

@@ -11,6 +11,11 @@ std::uint32_t get_usable_core_count();
 // Bytes that the process can still allocate and touch without swapping.
 std::uint64_t get_available_memory_size(bool counts_swap = false);
 
+// Its two bounds: what this process shares with the others, and its own limit, which its children
+// inherit.
+std::uint64_t get_shared_memory_size(bool counts_swap = false);
+std::uint64_t get_address_space_limit();
+
 std::uint64_t get_peak_rss_size();
 
 // Restarts the program, once, with the C library's heap on transparent huge pages, which only an

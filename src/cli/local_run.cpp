@@ -11,8 +11,10 @@
 
 namespace spray::cli {
 
-void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size) {
-  const std::uint64_t available_size = get_available_memory_size();
+void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size,
+                       std::uint32_t process_count) {
+  const std::uint64_t available_size =
+      process_count * std::min(get_address_space_limit(), get_shared_memory_size() / process_count);
   if (required_size > available_size) {
     throw InputError(fmt::format(
         "{}: the run needs about {} of memory, but {} is available; reduce fabric.hosts or the "

@@ -13,8 +13,10 @@
 // The steps that `run`, `check` and `sweep` share.
 namespace spray::cli {
 
-// Throws InputError if `required_size` bytes are more than this machine has available.
-void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size);
+// Throws InputError if `required_size` bytes are more than this machine has available for
+// `process_count` processes.
+void check_memory_size(const std::filesystem::path& scenario_path, std::uint64_t required_size,
+                       std::uint32_t process_count = 1);
 
 struct LocalRunOptions {
   AnchoredPath output_directory;

@@ -66,7 +66,8 @@ class RunCommand : public Command {
           scenario_options_.path,
           engine::estimate_memory_size(
               model, coordinator_options_ ? 1 : scenario_options_.get_thread_count()) +
-              (runs_control_ ? engine::estimate_control_memory_size(model) : 0));
+              (runs_control_ ? engine::estimate_control_memory_size(model) : 0),
+          coordinator_options_ ? coordinator_options_->local_worker_count : 1);
     }
     OpenMode mode = coordinator_options_ ? coordinator_options_->open_mode
                     : overwrites_        ? OpenMode::kOverwrite

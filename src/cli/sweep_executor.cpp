@@ -56,7 +56,8 @@ void SweepExecutor::add_point(const sweep::Sweep& sweep, const engine::Model& mo
     max_memory_size_ = std::max(
         max_memory_size_, engine::estimate_memory_size(model, get_share_of_threads(run_count)));
     if (!is_finished) {
-      check_memory_size(scenario_options_->path, max_memory_size_);
+      check_memory_size(scenario_options_->path, max_memory_size_,
+                        std::max(options_.local_worker_count, 1U));
     }
   }
 }

@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-import unittest
 
 from cli_testing import PROGRAM, CliTestCase, run_program
 
@@ -68,14 +67,10 @@ class SlowAddressSpaceLimitTest(AddressSpaceTestCase):
             result = run_program([*command, *arguments, "--threads=1", "--resume"], self.directory)
             self.assertEqual(result.returncode, expected_status, result.stderr)
 
-
-class KnownIssueAddressSpaceLimitSlowTest(AddressSpaceTestCase):
-    @unittest.expectedFailure
     def test_each_worker_of_a_run_has_the_whole_limit(self) -> None:
         result = self.run_with_limit("run", 4)
         self.assertEqual(result.returncode, 0, result.stderr)
 
-    @unittest.expectedFailure
     def test_each_worker_of_a_sweep_has_the_whole_limit(self) -> None:
         result = self.run_with_limit("sweep", 4)
         self.assertEqual(result.returncode, 0, result.stderr)

@@ -208,8 +208,9 @@ Planner::Workers Planner::list_healthy_workers(Clock::time_point now) const {
 
 Planner::Workers Planner::list_linked_workers(Clock::time_point now) const {
   Workers candidates = membership_.list_connected_workers();
-  std::ranges::stable_sort(candidates, std::greater{},
-                           [](const auto* worker) { return worker->description.memory_size; });
+  std::ranges::stable_sort(candidates, std::greater{}, [](const auto* worker) {
+    return worker->description.get_memory_share(1);
+  });
   Workers workers;
   for (const WorkerRecord* candidate : candidates) {
     const auto is_cut_off = [&](const WorkerRecord* worker) {
@@ -345,7 +346,7 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
   for (const WorkerRecord* worker : workers) {
     const WorkerDescription& description = worker->description;
     const std::uint32_t sharing_count = machine_worker_counts[description.machine_id];
-    const std::uint64_t memory_size = description.memory_size / sharing_count;
+    const std::uint64_t memory_size = description.get_memory_share(sharing_count);
     const std::uint64_t reserved_size =
         demand_.process_memory_size + description.thread_count * demand_.thread_memory_size;
     // The coordinator shares only one of its machine's cores, whose speed is unknown.

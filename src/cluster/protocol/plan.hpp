@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -25,11 +26,18 @@ struct WorkerDescription {
   std::uint64_t zone_id = 0;      // Equal for the machines of one failure domain.
   std::uint32_t parent_process_id = 0;
   std::uint32_t coordinator_address_count = 1;  // Of --join.
+  std::uint64_t address_space_limit = UINT64_MAX;
+
+  // If `sharing_count` workers run on its machine.
+  [[nodiscard]] std::uint64_t get_memory_share(std::uint64_t sharing_count) const {
+    return std::min(memory_size / sharing_count, address_space_limit);
+  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(id, machine_id, storage_id, address, process_id, thread_count, memory_size,
-            thread_speed, steal_share, zone_id, parent_process_id, coordinator_address_count);
+            thread_speed, steal_share, zone_id, parent_process_id, coordinator_address_count,
+            address_space_limit);
   }
 };
 

@@ -127,7 +127,8 @@ const WorkerPool::Workers& WorkerPool::list_members(RunIndex run) const {
 }
 
 std::uint64_t WorkerPool::get_memory_size(const PoolWorker& worker) const {
-  return worker.description.memory_size / machines_.at(worker.description.machine_id).worker_count;
+  return worker.description.get_memory_share(
+      machines_.at(worker.description.machine_id).worker_count);
 }
 
 }  // namespace spray::sweep
