@@ -28,7 +28,15 @@ inline constexpr std::uint32_t kMaxPlaneCount = 32;
 }
 
 [[gnu::always_inline]] inline Picoseconds select_min_time(Picoseconds first, Picoseconds second) {
-  return Picoseconds{std::min(first.count(), second.count())};
+  std::int64_t count = std::min(first.count(), second.count());
+  asm("" : "+r"(count));
+  return Picoseconds{count};
+}
+
+template <typename... Times>
+[[gnu::always_inline]] inline Picoseconds select_min_time(Picoseconds first, Picoseconds second,
+                                                          Times... others) {
+  return select_min_time(select_min_time(first, second), others...);
 }
 
 // Calls `visit` with each of `planes`, in ascending order. Unrolled for the usual 8 planes.

@@ -272,16 +272,17 @@ inline bool Endpoint::poll_stripe(Picoseconds now, Stripe& stripe) {
 }
 
 [[gnu::always_inline]] inline void Endpoint::update_deadline() {
-  other_deadline_ =
-      std::min({sender_.get_next_timer_time(), sender_.get_next_send_time(), nic_.arbiter_time,
-                held_probes_.get_next_deadline(), health_.get_next_deadline()});
+  other_deadline_ = select_min_time(sender_.get_next_timer_time(), sender_.get_next_send_time(),
+                                    nic_.arbiter_time, held_probes_.get_next_deadline(),
+                                    health_.get_next_deadline());
   update_receiver_deadline();
 }
 
 [[gnu::always_inline]] inline void Endpoint::update_receiver_deadline() {
-  next_deadline_ = !nic_.control_packets.is_empty()
-                       ? Picoseconds{0}
-                       : std::min(receiver_.get_next_deadline(*nic_.profile), other_deadline_);
+  next_deadline_ =
+      !nic_.control_packets.is_empty()
+          ? Picoseconds{0}
+          : select_min_time(receiver_.get_next_deadline(*nic_.profile), other_deadline_);
 }
 
 }  // namespace spray::transport

@@ -312,7 +312,6 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
   if (is_ack_deferred(*nic.profile, header) && connection->sender.share.is_active) {
     return connection;
   }
-  senders_.remove_sender(connection->sender);
   if (connection->has_incomplete_write() && backlog.weight.bits > 1) {
     const float size =
         CompactNumber{static_cast<std::uint16_t>(backlog.weight.bits & ~WeightFlags::kIsChained)}
@@ -329,6 +328,8 @@ Receiver::Connection* Receiver::open_connection(NicContext& nic, const PacketHea
       senders_.limit_reservation(*nic.profile, connection->sender,
                                  backlog.end_sequence - header.sequence + earlier_count);
     }
+  } else {
+    senders_.remove_sender(connection->sender);
   }
   return connection;
 }
@@ -377,7 +378,6 @@ SPRAY_FLATTEN PendingAck* Receiver::open_ack(NicContext& nic, const PathHealth& 
 void Receiver::restore_share(const Profile& profile, Connection& connection,
                              const PacketHeader& header) {
   if (connection.has_incomplete_write() && !senders_.has_many_senders(profile)) {
-    senders_.remove_sender(connection.sender);
     const auto size = static_cast<float>(count_bits(header.plane_mask) * profile.config.mtu);
     senders_.add_sender(connection.sender,
                         std::max(size, senders_.weigh_write(profile, connection.sender, header, 0)),
@@ -393,8 +393,10 @@ void Receiver::adapt_ack_delay(const Profile& profile, bool is_split) {
   extra_ack_delay_ =
       trim_share_ >= kOverloadTrimShare
           ? Picoseconds{0}
-          : std::clamp(extra_ack_delay_ + (is_split ? step : -step / kStripesPerSplit),
-                       Picoseconds{0}, profile.max_extra_ack_delay);
+          : select_min_time(
+                select_max_time(extra_ack_delay_ + (is_split ? step : -step / kStripesPerSplit),
+                                Picoseconds{0}),
+                profile.max_extra_ack_delay);
 }
 
 void Receiver::queue_delivery(Connection& connection, const Delivery& delivery) {

@@ -76,7 +76,7 @@ class Sender {
                                             Picoseconds now);
   [[gnu::noinline]] void run_timers(NicContext& nic, PathHealth& health, Picoseconds now);
   [[nodiscard]] Picoseconds get_next_timer_time() const {
-    return std::min(recovery_.get_stripes().get_next_deadline(), next_probe_time_);
+    return select_min_time(recovery_.get_stripes().get_next_deadline(), next_probe_time_);
   }
 
   [[nodiscard]] bool has_leaf_demand() const { return uplink_pacer_.has_demand(); }

@@ -51,15 +51,17 @@ class LeafRecorder {
   }
 
   // Takes the first placement of member `member_index` of `header`, with `size` payload bytes.
+  // `may_be_repair` is false only if may_repair_loss is.
   [[gnu::always_inline]] void record_placement(std::uint32_t nic_index,
                                                const transport::PacketHeader& header,
                                                std::uint32_t member_index, std::uint32_t size,
-                                               Picoseconds time) {
+                                               Picoseconds time, bool may_be_repair = true) {
     NicProgress& progress = progress_[nic_index];
     if (time >= progress.next_boundary) [[unlikely]] {
       advance_time(nic_index, time);
     }
-    if (progress.missing_count != 0 || progress.is_incast_receiver != 0) [[unlikely]] {
+    if ((may_be_repair && progress.missing_count != 0) || progress.is_incast_receiver != 0)
+        [[unlikely]] {
       record_watched_placement(nic_index, header, member_index, time);
     }
     if (progress.is_recorded_by_write != 0) {
@@ -68,6 +70,11 @@ class LeafRecorder {
     }
     progress.placed_size += size;
     progress.last_placement_time = time;
+  }
+  // Whether a member of the stripe `header` may be missing, until the next record_missing_packet.
+  [[nodiscard]] bool may_repair_loss(std::uint32_t nic_index,
+                                     const transport::PacketHeader& header) const {
+    return progress_[nic_index].missing_count != 0 && losses_.may_have_loss(header);
   }
   // Takes, at the destination, a data packet that a fault destroyed at `loss_time` and whose bytes
   // are not placed yet. Its later placement gives a loss repair time.

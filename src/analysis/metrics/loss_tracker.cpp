@@ -25,6 +25,15 @@ bool LossTracker::add_loss(const transport::PacketHeader& header, std::uint32_t 
   return is_new;
 }
 
+bool LossTracker::may_have_loss(const transport::PacketHeader& header) const {
+  const std::size_t first_index = get_filter_index(make_packet_key(header, 0));
+  std::uint32_t counts = 0;
+  for (std::size_t member = 0; member < transport::kMaxStripeSize; ++member) {
+    counts |= filter_counts_[(first_index + member) % kFilterSize];
+  }
+  return counts != 0;
+}
+
 std::optional<FaultDelay> LossTracker::repair_loss(const transport::PacketHeader& header,
                                                    std::uint32_t member_index, Picoseconds time,
                                                    Histogram& repair_times) {

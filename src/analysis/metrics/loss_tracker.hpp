@@ -24,6 +24,9 @@ class LossTracker {
                                         std::uint32_t member_index, Picoseconds time,
                                         Histogram& repair_times);
 
+  // False only if no member of the stripe `header` is missing. Requires an earlier add_loss.
+  [[nodiscard]] bool may_have_loss(const transport::PacketHeader& header) const;
+
   // Starts loading what repair_loss reads first. Requires an earlier add_loss.
   void prefetch_filter(const transport::PacketHeader& header) const {
     prefetch_line(&filter_counts_[get_filter_index(make_packet_key(header, 0))]);

@@ -26,8 +26,10 @@ class Network {
 
   // As Topology::get_location, without its cache miss where NICs attach in id order.
   [[nodiscard]] NicLocation locate_nic(NicId nic) const {
-    if (!has_sequential_nics_) {
-      return topology.get_location(nic);
+    if (!has_sequential_nics_) [[unlikely]] {
+      // GCC would copy the whole struct, and the other branch's result, through the stack.
+      const auto& [leaf, index, port, plane_mask] = topology.get_location(nic);
+      return {leaf, index, port, plane_mask};
     }
     const std::uint32_t port = nic % config.nics_per_leaf;
     return {.leaf = nic / config.nics_per_leaf,

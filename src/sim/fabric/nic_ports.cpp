@@ -35,7 +35,11 @@ void NicPortGroup::begin_window(const LeafLinks& links) {
   }
   for (std::uint32_t plane = 0; plane < plane_count_; ++plane) {
     links.select_plane_faults(Hop::kNicToLeaf, plane, plane_faults_[plane]);
-    background_losses_[plane] = BackgroundLoss(links, plane_faults_[plane]);
+    const BackgroundLoss loss(links, plane_faults_[plane]);
+    if (std::exchange(background_losses_[plane], loss).get_fault_index() !=
+        loss.get_fault_index()) {
+      update_background_seeds(plane, links);
+    }
     for (const std::uint32_t index : plane_faults_[plane]) {
       has_faults_ = true;
       if (index == background_losses_[plane].get_fault_index()) {
@@ -54,18 +58,25 @@ void NicPortGroup::begin_window(const LeafLinks& links) {
   }
 }
 
+void NicPortGroup::update_background_seeds(std::uint32_t plane, const LeafLinks& links) {
+  const std::span<const NicId> nics = links.network->topology.get_leaf_nics(links.leaf);
+  background_seeds_.resize(nics.size() * plane_count_);
+  for (std::size_t index = 0; index < nics.size(); ++index) {
+    background_seeds_[index * plane_count_ + plane] = links.network->faults.get_link_seed(
+        background_losses_[plane].get_fault_index(),
+        {.hop = Hop::kNicToLeaf, .plane = plane, .leaf = links.leaf, .peer = nics[index]});
+  }
+}
+
 PlaneMask NicPortGroup::find_background_hits(const SendRequest& request, PlaneMask planes,
-                                             Picoseconds ready_time, const LeafLinks& links) {
+                                             Picoseconds ready_time) {
+  const std::uint64_t* const seeds =
+      &background_seeds_[std::size_t{request.nic_index} * plane_count_];
   const Picoseconds* const idle_times = get_idle_times(request.nic_index);
   PlaneMask hit_planes = 0;
   visit_planes(planes, [&](std::uint32_t plane) {
-    const BackgroundLoss& loss = background_losses_[plane];
-    const std::uint64_t seed = links.network->faults.get_link_seed(
-        loss.get_fault_index(), {.hop = Hop::kNicToLeaf,
-                                 .plane = plane,
-                                 .leaf = links.leaf,
-                                 .peer = request.stripe->header.source});
-    hit_planes |= PlaneMask{loss.may_hit(seed, select_max_time(ready_time, idle_times[plane]))}
+    hit_planes |= PlaneMask{background_losses_[plane].may_hit(
+                      seeds[plane], select_max_time(ready_time, idle_times[plane]))}
                   << plane;
   });
   return hit_planes;

@@ -83,6 +83,10 @@ class NicPortGroup {
     prefetch_bytes(&idle_times_[std::size_t{nic_index} * plane_count_],
                    plane_count_ * sizeof(Picoseconds));
     prefetch_line(get_cable_delays(nic_index));
+    if (background_planes_ != 0) {
+      prefetch_bytes(&background_seeds_[std::size_t{nic_index} * plane_count_],
+                     plane_count_ * sizeof(std::uint64_t));
+    }
   }
 
   // By plane, when the last packet that the NIC has sent leaves its port.
@@ -128,7 +132,8 @@ class NicPortGroup {
                                   const LeafLinks& links, PlaneBuffers& outputs);
   // Those of `planes` on which the background loss may destroy a member of `request`.
   [[nodiscard]] PlaneMask find_background_hits(const SendRequest& request, PlaneMask planes,
-                                               Picoseconds ready_time, const LeafLinks& links);
+                                               Picoseconds ready_time);
+  void update_background_seeds(std::uint32_t plane, const LeafLinks& links);
   // Sends any member. Returns whether the port runs below the nominal rate.
   bool transmit_member(const Packet& packet, const SendRequest& request, double window,
                        const OutgoingStripe& stripe, LeafLinks& links, Buffer<Packet>& output);
@@ -144,6 +149,7 @@ class NicPortGroup {
   std::vector<PlaneMask> faulty_planes_;  // By NIC index: the links with a fault in this window.
   std::array<FaultList, kMaxPlaneCount> plane_faults_;
   std::array<BackgroundLoss, kMaxPlaneCount> background_losses_;
+  std::vector<std::uint64_t> background_seeds_;  // Of their links; by NIC index, then plane.
   FaultList link_faults_;
 };
 
@@ -204,8 +210,8 @@ inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
       (is_control ? header.plane_mask : stripe.full_size_planes) &
       ~(request.has_real_payload ? header.plane_mask : faulty_planes_[request.nic_index]);
   if (background_planes_ != 0) [[unlikely]] {
-    healthy_planes ^= find_background_hits(request, healthy_planes & background_planes_,
-                                           stripe.ready_time, links);
+    healthy_planes ^=
+        find_background_hits(request, healthy_planes & background_planes_, stripe.ready_time);
   }
   PlaneMask other_planes = header.plane_mask ^ healthy_planes;
 

@@ -116,15 +116,20 @@ struct PacketCounts {
   bool operator==(const PacketCounts&) const = default;
 };
 
+inline std::uint32_t get_member_index(PlaneMask stripe_planes, std::uint32_t plane) {
+  return static_cast<std::uint32_t>(std::popcount(stripe_planes & ((PlaneMask{1} << plane) - 1)));
+}
 inline std::uint32_t get_member_index(const transport::PacketHeader& header, std::uint32_t plane) {
-  return static_cast<std::uint32_t>(
-      std::popcount(header.plane_mask & ((PlaneMask{1} << plane) - 1)));
+  return get_member_index(header.plane_mask, plane);
 }
 
-inline transport::Member get_member(const transport::PacketHeader& header, const Packet& packet) {
-  return {.index = static_cast<std::uint8_t>(get_member_index(header, packet.plane)),
+inline transport::Member get_member(PlaneMask stripe_planes, const Packet& packet) {
+  return {.index = static_cast<std::uint8_t>(get_member_index(stripe_planes, packet.plane)),
           .plane = packet.plane,
           .marks = static_cast<std::uint8_t>(packet.flags & PacketFlags::kMarks)};
+}
+inline transport::Member get_member(const transport::PacketHeader& header, const Packet& packet) {
+  return get_member(header.plane_mask, packet);
 }
 
 }  // namespace spray::fabric

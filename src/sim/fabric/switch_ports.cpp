@@ -133,32 +133,40 @@ template <typename FastPort>
 }
 
 [[gnu::noinline]] void SwitchPorts::apply_background_loss(const Run& run, Buffer<Packet>& output,
-                                                          std::size_t first_index) const {
+                                                          std::size_t first_index) {
   const Network& network = *run.links->network;
   const BackgroundLoss loss = run.workspace->background_loss;
   const std::uint32_t fault_index = loss.get_fault_index();
   const Network::TierTiming& timing = network.get_timing(hop_);
   const std::array durations = {timing.header_duration, timing.full_packet_duration};
-  const Picoseconds hop_delay = network.get_hop_delay(hop_);
-  const Picoseconds horizon = run.horizon;
+  if (std::exchange(lossy_fault_index_, fault_index) != fault_index) {
+    lossy_links_.resize(ports_.size());
+    for (std::uint32_t port = 0; port < ports_.size(); ++port) {
+      lossy_links_[port] = {
+          network.faults.get_link_seed(fault_index, run.links->get_link(hop_, plane_, port)),
+          network.get_hop_delay(hop_) + cables_.draw_delay(port)};
+    }
+  }
+  const auto get_start_time = [durations, links = lossy_links_.data(),
+                               horizon = run.horizon](const Packet& packet) {
+    return get_key_time(packet.key, horizon) - links[packet.port].delay -
+           durations[(packet.flags & PacketFlags::kFullSize) != 0];
+  };
+  const auto may_be_hit = [=, links = lossy_links_.data()](const Packet& packet) {
+    return loss.may_hit(links[packet.port].seed, get_start_time(packet));
+  };
   Packet* packet = output.begin() + first_index;
   Packet* end = output.end();
-  while (packet != end) {
-    const std::uint32_t port_index = packet->port;
-    const Link link = run.links->get_link(hop_, plane_, port_index);
-    const std::uint64_t seed = network.faults.get_link_seed(fault_index, link);
-    const Picoseconds link_delay = hop_delay + cables_.draw_delay(port_index);
-    do {
-      const Picoseconds start_time = get_key_time(packet->key, horizon) - link_delay -
-                                     durations[(packet->flags & PacketFlags::kFullSize) != 0];
-      if (loss.may_hit(seed, start_time) &&
-          run.links->transmit_packet(*packet, link, {&fault_index, 1}, start_time, start_time)
-                  .arrival_count == 0) [[unlikely]] {
-        end = std::copy(packet + 1, end, packet);
-      } else {
-        ++packet;
-      }
-    } while (packet != end && packet->port == port_index);
+  while ((packet = std::find_if(packet, end, may_be_hit)) != end) {
+    const Picoseconds start_time = get_start_time(*packet);
+    if (run.links
+            ->transmit_packet(*packet, run.links->get_link(hop_, plane_, packet->port),
+                              {&fault_index, 1}, start_time, start_time)
+            .arrival_count == 0) {
+      end = std::copy(packet + 1, end, packet);
+    } else {
+      ++packet;
+    }
   }
   output.set_end(end);
 }

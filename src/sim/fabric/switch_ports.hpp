@@ -52,6 +52,7 @@ class SwitchPorts {
   // Queues what the next run reads, unless the ports are nearly idle.
   void queue_state(PrefetchQueue& queue) const {
     if (held_.get_packets().size() >= kMinVectorPacketCount) {
+      queue.add_elements(lossy_links_);
       queue.add_elements(ports_);
       queue.add_elements(held_.get_packets());
       queue.add_elements(held_.get_segments());
@@ -90,6 +91,12 @@ class SwitchPorts {
     PortWorkspace* workspace;
   };
 
+  // What the background loss needs of a port's link.
+  struct LossyLink {
+    std::uint64_t seed;
+    Picoseconds delay;
+  };
+
   void dispatch_run(const Run& run, std::size_t packet_count);
   // `FastPort` is UniformPort or VectorPort.
   template <typename FastPort>
@@ -107,7 +114,7 @@ class SwitchPorts {
   // Runs the first port of `run.lanes`.
   void run_general_port(const Run& run, const GeneralPort::Context& context);
   // Removes the packets that the background loss destroys from `output`, from `first_index` on.
-  void apply_background_loss(const Run& run, Buffer<Packet>& output, std::size_t first_index) const;
+  void apply_background_loss(const Run& run, Buffer<Packet>& output, std::size_t first_index);
   [[nodiscard]] bool is_watched(std::uint32_t port_index) const {
     return !series_.empty() && series_[port_index].link.hop == hop_;
   }
@@ -127,6 +134,8 @@ class SwitchPorts {
   std::vector<PortSeries> series_;
   HeldLanes held_;
   Buffer<Packet> unsorted_;
+  std::uint32_t lossy_fault_index_ = kNoFault;
+  std::vector<LossyLink> lossy_links_;  // By port, for that fault.
 };
 
 }  // namespace spray::fabric

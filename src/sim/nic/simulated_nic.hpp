@@ -36,7 +36,9 @@ struct CheckedStripe {
   std::uint64_t offset;  // Of member 0, in its write.
   std::uint32_t incoming_index;
   std::uint32_t ack_number;
-  std::uint32_t recorded_marks;  // See EvidenceCollector::get_recorded_marks.
+  PlaneMask planes;
+  std::uint8_t recorded_marks;  // See EvidenceCollector::get_recorded_marks.
+  bool may_repair_loss;
 };
 
 // One NIC and its share of a host: a transport endpoint, the application that posts the planned
@@ -95,11 +97,13 @@ class BasicSimulatedNic {
         !memory_.is_expected_payload(plain.address, stripe.source_address)) [[unlikely]] {
       return false;
     }
-    checked = {
-        .offset = plain.address & workload::kOffsetMask,
-        .incoming_index = static_cast<std::uint32_t>(plain.address >> workload::kOffsetBits),
-        .ack_number = plain.ack_number,
-        .recorded_marks = recorder_->get_evidence_collector().get_recorded_marks(stripe.header)};
+    checked = {.offset = plain.address & workload::kOffsetMask,
+               .incoming_index = static_cast<std::uint32_t>(plain.address >> workload::kOffsetBits),
+               .ack_number = plain.ack_number,
+               .planes = stripe.header.plane_mask,
+               .recorded_marks = static_cast<std::uint8_t>(
+                   recorder_->get_evidence_collector().get_recorded_marks(stripe.header)),
+               .may_repair_loss = recorder_->may_repair_loss(index_, stripe.header)};
     return true;
   }
   [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
@@ -116,7 +120,8 @@ class BasicSimulatedNic {
     memory_.record_placement(checked.incoming_index,
                              checked.offset + std::uint64_t{member.index} * get_mtu(), get_mtu(),
                              now);
-    recorder_->record_placement(index_, header, member.index, get_mtu(), now);
+    recorder_->record_placement(index_, header, member.index, get_mtu(), now,
+                                checked.may_repair_loss);
     return result;
   }
 

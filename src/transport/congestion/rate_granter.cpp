@@ -14,6 +14,7 @@ float get_leaf_plane_share(const NicContext& nic) {
 }  // namespace
 
 void RateGranter::add_sender(Entry& entry, float size, Priority priority) {
+  release_weight(entry);
   shares_.set_size(entry.share, size, priority);
   entry.is_recent = true;
   if (entry.is_remote) {
@@ -30,11 +31,15 @@ void RateGranter::limit_reservation(const Profile& profile, Entry& entry,
   }
 }
 
-void RateGranter::remove_sender(Entry& entry) {
+void RateGranter::release_weight(Entry& entry) {
   entry.is_finishing = false;
   if (entry.is_remote && entry.share.is_active) {
     remote_weight_ -= entry.share.size.decode_integer();
   }
+}
+
+void RateGranter::remove_sender(Entry& entry) {
+  release_weight(entry);
   shares_.remove(entry.share);
 }
 

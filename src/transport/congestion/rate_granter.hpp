@@ -43,10 +43,10 @@ class RateGranter {
       long_write_size_ = size > 0 ? size : long_write_size_;
       return size;
     }
-    long_write_size_ = get_sender_count() == 0 ? 0 : long_write_size_;
+    long_write_size_ = get_sender_count() == (entry.share.is_active ? 1 : 0) ? 0 : long_write_size_;
     return std::max(size, kMinShortWeight * long_write_size_);
   }
-  // Requires that `entry` is not active.
+  // Adds `entry`, or updates it.
   void add_sender(Entry& entry, float size, Priority priority);
   // The last write of the active `entry` has `packet_count` packets. If it is short, the others
   // would leave the minimum share only after its use, and it has no grant yet to release that.
@@ -80,6 +80,8 @@ class RateGranter {
   [[nodiscard]] LeafDemand take_demand(const NicContext& nic);
 
  private:
+  // Undoes add_sender, but for the ShareTable.
+  void release_weight(Entry& entry);
   // Whether `packet_count` packets take at most a round trip at the minimum share.
   [[nodiscard]] bool is_short_write(const Profile& profile, std::uint32_t packet_count) const {
     return static_cast<float>(packet_count) *

@@ -201,8 +201,8 @@ class PathHealth {
 
   // Of what also runs while the NIC is idle.
   [[nodiscard]] Picoseconds get_next_deadline() const {
-    return std::min({tester_.get_next_deadline(), wake_time_,
-                     table_time_ <= active_end_time_ ? table_time_ : kNever});
+    return select_min_time(tester_.get_next_deadline(), wake_time_,
+                           table_time_ <= active_end_time_ ? table_time_ : kNever);
   }
   // Of the next scan, or of a drain's start or end.
   [[nodiscard]] Picoseconds get_wake_time() const { return wake_time_; }

@@ -26,15 +26,23 @@ class ShareTable {
   // Adds `entry`, or updates it. `announced_count` more connections of the same size and priority
   // are about to be added.
   void set_size(Entry& entry, float size, Priority priority, std::uint32_t announced_count = 0) {
+    const CompactNumber encoded_size = CompactNumber::encode(size);
+    const bool is_high_priority = priority == Priority::kHigh;
+    Totals& totals = totals_[is_high_priority ? 1 : 0];
+    // Most updates change nothing.
+    if (entry.is_active && entry.size.bits == encoded_size.bits &&
+        entry.is_high_priority == is_high_priority) {
+      Totals others = totals;
+      others.add(entry, -1);
+      if (others.would_raise(size, announced_count) == entry.is_raised) {
+        return;
+      }
+    }
     remove(entry);
-    entry.size = CompactNumber::encode(size);
+    entry.size = encoded_size;
     entry.is_active = true;
-    entry.is_high_priority = priority == Priority::kHigh;
-    Totals& totals = totals_[entry.is_high_priority ? 1 : 0];
-    // Compares `size` with the weight that it would have if it were raised.
-    entry.is_raised = size * (static_cast<float>(totals.count + announced_count + 1) -
-                              kMinEqualShare * static_cast<float>(totals.raised_count + 1)) <
-                      kMinEqualShare * static_cast<float>(totals.unraised_size);
+    entry.is_high_priority = is_high_priority;
+    entry.is_raised = totals.would_raise(size, announced_count);
     totals.add(entry, 1);
   }
 
@@ -95,6 +103,12 @@ class ShareTable {
       count += sign;
       unraised_size += entry.is_raised ? 0 : change;
       raised_count += entry.is_raised ? sign : 0;
+    }
+    // Compares the size of a further entry with the weight that it would have if it were raised.
+    [[nodiscard]] bool would_raise(float entry_size, std::uint32_t announced_count) const {
+      return entry_size * (static_cast<float>(count + announced_count + 1) -
+                           kMinEqualShare * static_cast<float>(raised_count + 1)) <
+             kMinEqualShare * static_cast<float>(unraised_size);
     }
     [[nodiscard]] float get_weight() const {
       const auto sum = static_cast<float>(size);
