@@ -8,14 +8,16 @@ namespace spray::engine {
 
 void NicPrefetcher::list_stripes(const NicTask& task, const fabric::StripeTable& stripes,
                                  StripeLists& lists) {
+  // Other leaves and earlier intervals have used the same indexes.
+  constexpr std::uint32_t kEpochStep = 0x9e3779b1;
+  const std::uint32_t epoch = epoch_ += kEpochStep;
   first_members_.resize(task.arrival_count);
   const fabric::Packet** first_member = first_members_.begin();
 #pragma GCC unroll 2
   for (const fabric::Packet& packet : task.get_arrivals()) {
-    const std::uint32_t stripe = packet.stripe;
+    const std::uint32_t tag = packet.stripe + epoch;
     *first_member = &packet;
-    first_member +=
-        std::exchange(recent_stripes_[stripe % kRecentStripeCount], stripe) != stripe ? 1 : 0;
+    first_member += std::exchange(recent_stripes_[tag % kRecentStripeCount], tag) != tag ? 1 : 0;
   }
   first_members_.set_end(first_member);
 

@@ -59,7 +59,9 @@ class NicPrefetcher {
 
   fabric::Buffer<const fabric::Packet*> first_members_;
   std::array<StripeLists, kRingSize> lists_;
-  std::array<std::uint32_t, kRecentStripeCount> recent_stripes_{};  // By index modulo the size.
+  std::uint32_t epoch_ = 0;  // Changes with each task.
+  // Each is `epoch_` plus a stripe's index, at that position modulo the size.
+  std::array<std::uint32_t, kRecentStripeCount> recent_stripes_{};
 };
 
 }  // namespace spray::engine
