@@ -41,6 +41,24 @@ A 16-to-1 incast of 200 KB gained 12% under background loss, and lost 3 to 4% be
 
 A sender does not know how many others share its receiver until an ACK comes, so only the write's own size bounds the cost. Writes below 100 packets therefore get rows only once their NIC has seen a loss.
 
+### Rows before the first loss
+
+That bound left most short jobs unprotected. A NIC of a 100 KB step loses a packet once in hundreds of steps, but the step waits for any NIC. On 24 random fabrics of 2 to 8 planes for each fault, with six steps of 0.05 to 8 MB,
+the mean time over that of the healthy job without the change; and the time of 180 healthy jobs of 2 to 600 KB:
+
+| Rows of a NIC that has seen no loss | Background loss | Gray links | Dead links, entropy labels | Healthy: worst incast, worst other |
+| --- | ---: | ---: | ---: | --- |
+| One for each 100 packets | 1.089 | 1.148 | 1.204 | |
+| As many as a lossy NIC | 0.986 | 1.011 | 1.062 | +14%, +3.5% |
+| At least one | 1.004 | 1.060 | 1.136 | +14%, +5.3% |
+| As a lossy NIC, for unordered writes of a stripe or more | 0.986 | 1.011 | 1.062 | +2.6%, +3.5% |
+| **... but only one beside other peers** | 0.988 | 1.019 | 1.064 | +2.6%, +2.0% |
+
+Healthy permutations and rings gain 1.3 and 0.7% in the mean, and the other kinds change by under 0.3%. 9 of the 180 lose over 1%, and 30 gain that much. Longer tails or two more rows gained under 0.5%, except for entropy labels (1.5%).
+
+A repaired packet was blamed two round trips after its timer, so a sender left a gray link after 32 us instead of 11. One round trip gives 21 us, and costs the lossy all-reduce under 1%.
+The worst such time, 75 us, began with a lost row, which no sender can observe; `departure_ns` now ignores those.
+
 ## Cost in the simulator
 
 Without link-time optimization. The main job on 256 hosts, in groups of 256, takes 0.02 and 0.07% more simulated time on two seeds, with 0.03% more packets. On 64 hosts it runs 1.0% more instructions (cachegrind).

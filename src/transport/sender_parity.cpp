@@ -27,8 +27,9 @@ std::uint32_t Sender::count_parity_rows(const NicContext& nic,
   const Profile& profile = *nic.profile;
   const SendConnection& connection = connections_[connection_index];
   const std::uint32_t packet_count = connection.writes.count_current_packets(writes_);
-  // Rows can delay other senders' data. Unless losses are likely, they add at most 1% to a write.
-  const std::uint32_t budget = writes_[connection.writes.get_current_index()].packet_count / 100;
+  const QueuedWrite& write = writes_[connection.writes.get_current_index()];
+  // Where rows are likely to delay other senders' data, they add at most 1% to a write.
+  const std::uint32_t budget = write.packet_count / 100;
   // At a known bottleneck they all displace data, and must not do so for long.
   const float window = get_window_size(profile, connection_index);
   if (connection.is_uplink_paced ||
@@ -40,7 +41,13 @@ std::uint32_t Sender::count_parity_rows(const NicContext& nic,
   // A row has the size of the packet with its index, so the rows must end before a short last one.
   const std::uint32_t row_count = (packet_count - 1) / kPacketsPerRow + 1;
   const bool may_be_incast = connection.paths.has_many_senders && connection.has_unhinted_write;
-  return recovery_.is_lossy(nic) && !may_be_incast ? row_count : std::min(budget, row_count);
+  const bool is_lossy = recovery_.is_lossy(nic);
+  if (may_be_incast || (!is_lossy && (write.packet_count < kMaxStripeSize || write.is_ordered))) {
+    return std::min(budget, row_count);
+  }
+  // A step waits for the first loss of any NIC, so one that has seen none needs rows too.
+  return is_lossy || scheduler_.get_peak_count() == 1 ? row_count
+                                                      : std::clamp(budget, 1U, row_count);
 }
 
 // Protects the rest of the connection's current write, if that is worth a row.

@@ -42,6 +42,20 @@ TEST(LastRoundTripTest, IncastOnLongLinksLosesAtMostTwoRoundTripsToTrims) {
   EXPECT_LE(find_slowest_write(record), 650us + 3 * 400us);
 }
 
+// Each NIC sends 200 packets in all, so almost every loss is its first.
+TEST(LastRoundTripTest, FirstLossOfANicDoesNotDelayAShortStep) {
+  const std::string text = R"(
+    fabric = { hosts = 16 }
+    job = { steps = 8 }
+    traffic = [{ pattern = "permutation", size = "100kB" }]
+    fault = [{ target = "plane", kind = "drop", probability = 1e-4, count = 8, silent = true }])";
+  const auto count_retransmissions = [&](const std::string& setting) {
+    return fuzz::record_run(parse_scenario(text, {setting})).totals.counters.retransmitted_packets;
+  };
+  EXPECT_GE(count_retransmissions("transport.tail_parity=false"), 5);
+  EXPECT_EQ(count_retransmissions("transport.tail_parity=true"), 0);
+}
+
 // Every write would end before its first grant, and one trim would cost a further 400 us.
 TEST(LastRoundTripTest, SkewedAllToAllOnLongLinksOverloadsNoReceiver) {
   const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(

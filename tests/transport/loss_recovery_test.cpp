@@ -44,7 +44,7 @@ TEST(LossRecoveryTest, RetransmitsATrimmedOrCorruptPacketAtOnce) {
 }
 
 TEST(LossRecoveryTest, RepeatOfAWholeStripeMovesItsFirstMemberToAnotherPlane) {
-  TestNetwork network;
+  TestNetwork network{{.tail_parity = false}};
   std::vector<std::uint32_t> planes;
   network.set_filter([&](TestPacket& packet) {
     if (packet.is_data() && packet.get_packet_index() == 0) {

@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// 401 packets, which get four rows. The last one is short.
+// 401 packets, which get eight rows. The last one is short.
 constexpr std::uint64_t kWriteSize = 400 * 4096 + 123;
 
 std::uint32_t compute_rank(std::vector<unsigned> columns) {
@@ -94,11 +94,13 @@ class ParityTest : public testing::Test {
   std::function<void()> on_tick_ = [] {};
 };
 
-TEST_F(ParityTest, HealthyWritesGetAtMostOnePercent) {
-  run_write(99 * 4096);
+TEST_F(ParityTest, HealthyWritesOfAStripeOrMoreGetOneToEightRows) {
+  run_write(7 * 4096);
   EXPECT_EQ(get_counters(kSender).parity_packets, 0);
+  run_write(8 * 4096);
+  EXPECT_EQ(get_counters(kSender).parity_packets, 1);
   run_write();
-  EXPECT_EQ(get_counters(kSender).parity_packets, 4);
+  EXPECT_EQ(get_counters(kSender).parity_packets, 1 + 8);
   EXPECT_EQ(get_counters(kReceiver).spurious_packets, 0);
   EXPECT_EQ(count_observed_losses(), 0);
 }
@@ -152,7 +154,7 @@ TEST_F(ParityTest, CorruptRowsAreNotUsed) {
 }
 
 TEST_F(ParityTest, RetransmissionsCompleteABlockWithTooManyLosses) {
-  lost_indices_ = {340, 350, 361, 372, 383, 394};
+  lost_indices_ = {340, 345, 350, 355, 361, 366, 372, 377, 383, 394};
   run_write();
   EXPECT_GE(get_counters(kSender).retransmitted_packets, 2);
   EXPECT_EQ(get_counters(kReceiver).spurious_packets, 0);

@@ -245,7 +245,7 @@ void LeafRecorder::record_ports(std::uint32_t plane, PortTier tier, const PortTo
 }
 
 void LeafRecorder::record_fault_loss(std::uint32_t fault_index, LinkId link, NicId source,
-                                     Picoseconds time) {
+                                     Picoseconds time, bool is_parity) {
   // The fabric discards a failed switch's queues only when their transmissions in progress end.
   time = std::min(time, context_.scenario->faults[fault_index].end - Picoseconds{1});
   chunk_.totals.links[link].merge({.lost_packets = 1, .first_loss_time = time});
@@ -253,7 +253,8 @@ void LeafRecorder::record_fault_loss(std::uint32_t fault_index, LinkId link, Nic
   ++totals.lost_packets;
   totals.last_loss_time = std::max(totals.last_loss_time, time);
   if (get_lossy_link(context_.scenario->faults[fault_index])) {
-    totals.senders[source].merge({time, time, {}});
+    // Nothing acknowledges a parity packet, so its sender cannot learn from that loss.
+    totals.senders[source].merge({is_parity ? kNever : time, time, {}});
   }
 }
 

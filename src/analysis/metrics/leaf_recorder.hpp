@@ -123,7 +123,8 @@ class LeafRecorder {
   // Adds `totals` to this leaf's ports of one plane and tier: for each event, or in bulk.
   void record_ports(std::uint32_t plane, PortTier tier, const PortTotals& totals);
   // Takes an untrimmed data packet from `source` that the fault destroyed or corrupted on `link`.
-  void record_fault_loss(std::uint32_t fault_index, LinkId link, NicId source, Picoseconds time);
+  void record_fault_loss(std::uint32_t fault_index, LinkId link, NicId source, Picoseconds time,
+                         bool is_parity = false);
   // Takes an untrimmed data packet from `source` that enters a link of the fault's target, lost or
   // not. Needed from FaultTotals::kBaselineDuration before the fault to kReuseHorizon after it.
   void record_fault_crossing(std::uint32_t fault_index, NicId source, Picoseconds time);

@@ -292,7 +292,8 @@ void Leaf::deliver_loss_notices(Picoseconds end) {
 void Leaf::record_fault_events() {
   for (const fabric::LossEvent& loss : links_.losses) {
     recorder_.record_fault_loss(loss.notice.fault_index, make_link_id(loss.link),
-                                loss.notice.header.source, loss.notice.loss_time);
+                                loss.notice.header.source, loss.notice.loss_time,
+                                transport::is_parity(loss.notice.header));
   }
   for (const fabric::Crossing& crossing : links_.crossings) {
     recorder_.record_fault_crossing(crossing.fault_index, crossing.source, crossing.time);

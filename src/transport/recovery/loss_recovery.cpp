@@ -311,7 +311,7 @@ std::optional<TimeoutResult> LossRecovery::begin_timeout(const Context& context,
       (stripe.outstanding & ~placed) == 0 &&
       (stripe.has_sibling || count_bits(stripe.planes) == 1) &&
       !load.has_overflow_evidence(stripe)) {
-    suspect_members(context, stripe_id);
+    suspect_members(context, stripe_id, /*rtt_count=*/1);
     return TimeoutResult{.lost = declare_lost(context, stripe_id), .is_route_loss = true};
   }
   resolve_members(context.connection, stripe, placed);
@@ -378,15 +378,17 @@ bool LossRecovery::await_delayed_routes(const Context& context, std::uint32_t st
   return true;
 }
 
-void LossRecovery::suspect_members(const Context& context, std::uint32_t stripe_id) {
+void LossRecovery::suspect_members(const Context& context, std::uint32_t stripe_id,
+                                   std::int64_t rtt_count) {
   stripes_[stripe_id].suspected = stripes_[stripe_id].outstanding;
   const SentStripe& stripe = stripes_[stripe_id];
   stripes_.set_timer(
       stripe_id,
-      context.now + 2 * (context.health.get_min_rtt(context.get_profile()) +
-                         context.health.find_excess_delay(
-                             context.nic, context.connection.paths,
-                             get_member_planes(stripe.planes, stripe.outstanding), stripe.label)));
+      context.now +
+          rtt_count * (context.health.get_min_rtt(context.get_profile()) +
+                       context.health.find_excess_delay(
+                           context.nic, context.connection.paths,
+                           get_member_planes(stripe.planes, stripe.outstanding), stripe.label)));
 }
 
 MemberMask LossRecovery::declare_lost(const Context& context, std::uint32_t stripe_id) {

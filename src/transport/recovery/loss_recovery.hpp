@@ -137,9 +137,9 @@ class LossRecovery {
                                                            std::uint32_t stripe_id,
                                                            const SenderLoad& load);
 
-  // For a LossDetector. The outstanding members are about to be declared lost, and have two more
-  // round trips to turn up.
-  void suspect_members(const Context& context, std::uint32_t stripe_id);
+  // For a LossDetector. The outstanding members are about to be declared lost, and have `rtt_count`
+  // more round trips to turn up.
+  void suspect_members(const Context& context, std::uint32_t stripe_id, std::int64_t rtt_count = 2);
   // Returns the members that were outstanding.
   MemberMask declare_lost(const Context& context, std::uint32_t stripe_id);
   // These two tell PathHealth, and the arbiters of the links.
