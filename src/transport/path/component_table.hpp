@@ -107,7 +107,11 @@ class ComponentTable {
   }
   static void record_event(NicContext& nic, Component component, bool is_retired, Picoseconds now);
 
-  void prefetch_entries() const { prefetch_line(entries_.data()); }
+  void prefetch_entries() const {
+    if (!entries_.empty()) {  // A null address would cost a page walk.
+      prefetch_line(entries_.data());
+    }
+  }
   [[nodiscard]] std::size_t get_memory_size() const { return entries_.get_memory_size(); }
 
   template <typename Archive>

@@ -210,7 +210,9 @@ class PathHealth {
 
   void prefetch_routes() const {
     table_.prefetch_entries();
-    prefetch_line(directory_.get_local_links().data());
+    if (directory_.get_local_links().size() > 1) {
+      prefetch_line(directory_.get_local_links().data());
+    }
   }
   [[nodiscard]] const LinkDirectory& get_directory() const { return directory_; }
   [[nodiscard]] std::size_t get_memory_size() const {
