@@ -125,3 +125,16 @@ On a held-out job (384 NICs, typical hardware, 512 KiB), whose writes end before
 
 The slow link has another cause: the weight of the receiver's port oscillates with a period of three turns, since a sender applies an advertisement a turn later. Dividing the gains by half the turn time in samples gave 1.025 at half rate, and 1.011 for 1.022 at three quarters.
 On the held-out job it made a brief slowdown worse (1.036 against 1.026) and raised the trims by 40%, since healthy NICs use the same loop to balance their ports. Not kept.
+
+What worked is a floor in place of lower gains: a congested port delivers exactly its capacity, so its weight need never fall much below that. The slow port is then busy 99% of the time, from 80%.
+
+| Floor, as a share of what the port delivers | Half rate | A quarter | Three quarters | A quarter for 700 us | A leaf at half rate |
+| --- | --: | --: | --: | --: | --: |
+| None | 1.031 | 1.031 | 1.022 | 1.018 | 1.042 |
+| 0.8 | 1.023 | 1.030 | 1.015 | 1.018 | 1.042 |
+| 0.92 (chosen) | 1.021 | 1.027 | 1.009 | 1.017 | 1.033 |
+| 1 | 1.023 | 1.025 | 1.010 | 1.017 | 1.032 |
+| Held-out job: none | 1.038 | 1.034 | 1.030 | 1.026 | 1.035 |
+| Held-out job: 0.92 | 1.032 | 1.036 | 1.018 | 1.029 | 1.030 |
+
+Each is one run. The healthy held-out job and a 512-to-1 incast beside a slow port are unchanged within 0.1%. The rest is the tail: the last senders end a whole turn after the others.

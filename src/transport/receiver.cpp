@@ -650,7 +650,7 @@ SPRAY_FLATTEN [[gnu::noinline]] void Receiver::close_ack(NicContext& nic, const 
         {.arrived = get_member_planes(ack.stripe_planes, ack.arrived),
          .marked = compares_marks ? get_member_planes(ack.stripe_planes, ack.marked) : 0,
          .trimmed = get_member_planes(ack.stripe_planes, ack.trimmed),
-         .has_several_senders = senders_.get_sender_count() > 1});
+         .sender_count = senders_.get_sender_count()});
   }
   const std::uint32_t member_count = count_bits(ack.stripe_planes);
   if (!is_covered_by_train(ack, member_count)) {

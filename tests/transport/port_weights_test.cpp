@@ -16,6 +16,8 @@ class PortWeightsTest : public testing::Test {
     }
   }
 
+  void record_report(PortWeights::Report report) { weights_.record_report(profile_, report); }
+
   // Of the next 100 stripes, those that leave out one of `planes`.
   std::uint32_t count_skips(PlaneMask planes, PlaneMask usable_planes = kAllPlanes) {
     std::uint32_t skip_count = 0;
@@ -41,6 +43,19 @@ TEST_F(PortWeightsTest, ThrottlesOnlyTheCongestedPlaneAndNeverCompletely) {
   report_round_trips(100, kSlowPlane, 0);
   EXPECT_NEAR(count_skips(kSlowPlane), 95, 2);
   EXPECT_EQ(count_skips(kAllPlanes & ~kSlowPlane), 0);
+}
+
+// Every second packet of the plane is trimmed, and the others are marked.
+TEST_F(PortWeightsTest, KeepsWhatAPortDeliversIfItsSendersRespondLate) {
+  for (int index = 0; index < 4000; ++index) {
+    const PlaneMask trimmed = index % 2 == 0 ? kSlowPlane : 0;
+    record_report({.arrived = kAllPlanes & ~trimmed,
+                   .marked = kSlowPlane & ~trimmed,
+                   .trimmed = trimmed,
+                   .sender_count = 512});
+  }
+
+  EXPECT_NEAR(count_skips(kSlowPlane), 54, 4);
 }
 
 TEST_F(PortWeightsTest, NeverSkipsTheLastPlane) {

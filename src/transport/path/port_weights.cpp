@@ -8,17 +8,17 @@
 namespace spray::transport {
 
 PlaneMask PortWeights::finish_sample(const Profile& profile, Shape shape,
-                                     bool has_several_senders) {
+                                     std::uint32_t sender_count) {
   PlaneMask planes = 0;
   for (std::uint32_t plane = 0; plane < shape.plane_count; ++plane) {
     planes |= PlaneMask{packet_counts_[plane] == 0} << plane;
   }
-  update_weights(profile, shape, has_several_senders);
+  update_weights(profile, shape, sender_count);
   return planes & ~std::exchange(silent_planes_, planes);
 }
 
 // A proportional-integral controller of each plane's excess of marks over the other planes.
-void PortWeights::update_weights(const Profile& profile, Shape shape, bool has_several_senders) {
+void PortWeights::update_weights(const Profile& profile, Shape shape, std::uint32_t sender_count) {
   // In a round trip, a change of the weight moves the mark share by round_trip / drain_time times
   // as much. With a constant gain, a shallow queue would alternate between empty and full.
   const float gain_scale =
@@ -27,7 +27,7 @@ void PortWeights::update_weights(const Profile& profile, Shape shape, bool has_s
   // excess changes by n / (n - 1) times as much. The gains are those for eight ports.
   const auto port_count = static_cast<float>(shape.port_count);
   const float plane_scale =
-      has_several_senders ? std::min((port_count - 1) / port_count * 8 / 7, 1.0F) : 1;
+      sender_count > 1 ? std::min((port_count - 1) / port_count * 8 / 7, 1.0F) : 1;
   // Behind oversubscribed uplinks, the senders respond to each plane's queues themselves.
   const float proportional_gain = profile.balances_uplinks() ? 0 : 0.4F * gain_scale * plane_scale;
   // The change of the integral in one round trip. An excess share of trims lowers it by as much.
@@ -37,6 +37,11 @@ void PortWeights::update_weights(const Profile& profile, Shape shape, bool has_s
   // A port keeps some packets, which show when it recovers. Above 1 is a margin against chance.
   constexpr float kMinIntegral = 0.05F;
   constexpr float kMaxIntegral = 1.1F;
+  // A sender applies an advertisement in its next turn. If that is several samples away, a weight
+  // would fall far below the port's capacity before it acts. What the congested port delivers is
+  // that capacity, so the weight stays above this share of it.
+  constexpr float kMinPlacedShare = 0.92F;
+  const bool has_late_response = sender_count * profile.stripe_size > shape.sample_size;
   throttled_planes_ = 0;
   const auto sum_counts = [&](const PlaneCounts& counts) {
     return static_cast<float>(std::reduce(counts.begin(), counts.begin() + shape.plane_count, 0));
@@ -60,8 +65,14 @@ void PortWeights::update_weights(const Profile& profile, Shape shape, bool has_s
         kMaxIntegral - static_cast<float>(integral_deficits_[plane]) / (1 << kShareBits);
     integral -= plane_scale * kMarkGain * (mark_excess - kTargetMarkExcess) +
                 integral * std::max(trim_excess, 0.0F);
-    integral = std::clamp(integral, kMinIntegral, kMaxIntegral);
-    const float weight = integral * (1 - proportional_gain * std::max(mark_excess, 0.0F));
+    const float other_placed_count = other_count - (trimmed_count - trimmed_counts_[plane]);
+    const float placed_ratio = (own_count - trimmed_counts_[plane]) * (port_count - 1) /
+                               std::max(other_placed_count, 1.0F);
+    const float min_weight =
+        has_late_response && mark_excess > 0 ? kMinPlacedShare * std::min(placed_ratio, 1.0F) : 0;
+    integral = std::clamp(integral, std::max(kMinIntegral, min_weight), kMaxIntegral);
+    const float weight =
+        std::max(integral * (1 - proportional_gain * std::max(mark_excess, 0.0F)), min_weight);
     integral_deficits_[plane] =
         static_cast<std::int16_t>((kMaxIntegral - integral) * (1 << kShareBits));
     skip_shares_[plane] = static_cast<std::int16_t>((1 - weight) * (1 << kShareBits));

@@ -18,7 +18,7 @@ class PortWeights {
     PlaneMask arrived;
     PlaneMask marked;  // Of `arrived`.
     PlaneMask trimmed;
-    bool has_several_senders = false;
+    std::uint32_t sender_count = 1;
   };
 
   // SpineWeights has a spine in the role of each plane.
@@ -40,9 +40,8 @@ class PortWeights {
       increment_counts(trimmed_counts_, report.trimmed);
     }
     packet_count_ += count_bits(report.arrived | report.trimmed);
-    return packet_count_ >= shape.sample_size
-               ? finish_sample(profile, shape, report.has_several_senders)
-               : 0;
+    return packet_count_ >= shape.sample_size ? finish_sample(profile, shape, report.sender_count)
+                                              : 0;
   }
 
   // The subset of `planes` that the next ACK advertises as retired; never all of them.
@@ -73,8 +72,8 @@ class PortWeights {
     } while (planes != 0);
   }
   [[gnu::noinline]] PlaneMask finish_sample(const Profile& profile, Shape shape,
-                                            bool has_several_senders);
-  void update_weights(const Profile& profile, Shape shape, bool has_several_senders);
+                                            std::uint32_t sender_count);
+  void update_weights(const Profile& profile, Shape shape, std::uint32_t sender_count);
 
   std::uint32_t packet_count_ = 0;
   PlaneMask throttled_planes_ = 0;
