@@ -118,3 +118,6 @@ too: a fault injected at the horizon had missed most of its 40 us baseline. Such
 
 I first blamed the memory on malloc's arenas. It was a `thread_local` zstd context of 1.3 MB in each run's thread. The last two
 changes were measured only together. 2,000 runs of a few milliseconds took 14 ms of CPU time each, 60% of it in `open`, `mkdir` and `fsync`.
+
+The sweep on 256 machines was `spray sweep scenarios/meridian.toml --seeds 1-44 --expect-workers 256`, stopped after 1,433 s. Ten runs without a failure took 956 to 1,068 s, and three with failures 1,027 to 1,374 s; nine were unfinished.
+One that had rolled back twice gave the same files with `spray run` on 990 workers. None was compared with one machine.
