@@ -18,8 +18,10 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 using Values = std::vector<std::uint32_t>;
 
-// The largest has more segments than run at a time.
-constexpr std::array<std::size_t, 4> kElementCounts = {0, 1, 1001, 2'400'003};
+constexpr std::size_t kThreadCount = 2;
+
+// With the largest, an all-to-all has more lanes than run at a time.
+constexpr std::array<std::size_t, 4> kElementCounts = {0, 1, 1001, 1'000'003};
 
 Bytes view_bytes(Values& values) { return std::as_writable_bytes(std::span(values)); }
 
@@ -108,11 +110,14 @@ void run_ranks(int rank_count, const std::function<void(Group&, Membership)>& fu
   std::vector<std::jthread> threads;
   for (int rank = 0; rank < rank_count; ++rank) {
     threads.emplace_back([&, rank] {
-      Group group(rank, messaging::EndpointSettings::read_environment(nullptr, 60'000),
+      Group group(rank, kThreadCount,
+                  messaging::EndpointSettings::read_environment(nullptr, 60'000),
                   [&](const messaging::Name& name) {
                     names[rank] = name;
                     barrier.arrive_and_wait();
-                    return names;
+                    auto result = names;
+                    barrier.arrive_and_wait();
+                    return result;
                   });
       function(group, group.get_membership());
       barrier.arrive_and_wait();
@@ -231,7 +236,7 @@ TEST_P(CollectiveTest, BarrierWaitsForEveryRank) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(RankCounts, CollectiveTest, testing::Values(1, 2, 3, 10));
+INSTANTIATE_TEST_SUITE_P(RankCounts, CollectiveTest, testing::Values(1, 2, 3, 9));
 
 TEST(GroupTest, ReceiveFromAnyRankDelaysNoCollective) {
   run_ranks(3, [](Group& group, Membership member) {
@@ -268,6 +273,35 @@ TEST(GroupTest, OtherArgumentsOnOneRankFailEveryRank) {
     EXPECT_EQ(wait_for_job(start_job(group, make_barrier(member))), error);
   });
   EXPECT_GE(detection_count, 1);
+}
+
+// The first segments agree, and a worker's would be missing or left over.
+TEST(GroupTest, AllToAllDetectsAPartThatExceedsItsBuffer) {
+  run_ranks(2, [](Group& group, Membership member) {
+    std::vector inputs(2, Values(1 << 16));
+    std::vector outputs = inputs;
+    outputs[1].resize(member.rank == 0 ? 1 << 15 : 1 << 16);
+    const std::string error = wait_for_job(
+        start_job(group, make_all_to_all(member, view_parts(outputs), view_parts(inputs))));
+    if (member.rank == 0) {
+      EXPECT_THAT(error, HasSubstr("has called another collective"));
+    }
+  });
+}
+
+TEST(GroupTest, ErrorOnAWorkerFailsEveryRank) {
+  run_ranks(3, [](Group& group, Membership member) {
+    Values values(1 << 18);
+    const Reduction reduction{
+        sizeof(values[0]), [&](Bytes, Bytes, Bytes local, bool) {
+          if (member.rank == 0 && local.data() == view_bytes(values).data() + (64 << 10)) {
+            throw RunError("lane 1 has failed");
+          }
+        }};
+    EXPECT_THAT(
+        wait_for_job(start_job(group, make_all_reduce(member, view_bytes(values), reduction))),
+        HasSubstr(member.rank == 0 ? "lane 1 has failed" : "its peer has ended"));
+  });
 }
 
 TEST(GroupTest, TimeoutNamesTheAbsentRank) {

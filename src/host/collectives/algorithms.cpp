@@ -10,9 +10,11 @@
 namespace spray::collectives {
 namespace {
 
-// A lane's share of a part. It is a multiple of every element size, and stays in the cache between
-// its arrival, its reduction and its departure.
-constexpr std::size_t kSegmentSize = 1 << 20;
+// A lane takes one segment of a part. The smallest fills one offloaded send, and the largest stays
+// in the cache between its arrival, its reduction and its departure.
+constexpr std::size_t kMinSegmentSize = 64 << 10;
+constexpr std::size_t kMaxSegmentSize = 1 << 20;
+constexpr std::size_t kTargetSegmentCount = 8;
 
 constexpr std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -23,7 +25,25 @@ Bytes get_slice(Bytes buffer, std::size_t index, std::size_t slice_size) {
   return buffer.first(std::min(slice_size, buffer.size()));
 }
 
-Bytes get_segment(Bytes buffer, std::size_t lane) { return get_slice(buffer, lane, kSegmentSize); }
+// The division of parts of up to `part_size` bytes. A segment's size is a multiple of every element
+// size. Even an empty part has one, in which the ranks compare their signatures.
+struct Segments {
+  explicit Segments(std::size_t part_size)
+      : size(std::clamp(std::bit_floor(part_size / kTargetSegmentCount), kMinSegmentSize,
+                        kMaxSegmentSize)),
+        count(std::max<std::size_t>(divide_rounding_up(part_size, size), 1)) {}
+
+  [[nodiscard]] Bytes get_segment(Bytes part, std::size_t index) const {
+    return get_slice(part, index, size);
+  }
+
+  std::size_t size;
+  std::size_t count;
+};
+
+std::size_t find_largest_size(std::span<const Bytes> parts) {
+  return std::ranges::max(parts, {}, &Bytes::size).size();
+}
 
 // The rank `distance` after this one, where `distance` is at least `-rank_count`.
 int find_rank(Membership member, std::ptrdiff_t distance) {
@@ -39,13 +59,10 @@ Step make_copy_step(Bytes destination, Bytes source) {
   }};
 }
 
-// Has a lane for each segment of the largest part, and no steps yet. Even empty parts have one, in
-// which the ranks compare their signatures.
+// Has a lane for each segment of the largest part, and no steps yet.
 Schedule divide_parts(std::span<const Bytes> parts) {
-  Schedule schedule{.lane_count = 1};
+  Schedule schedule{.lane_count = Segments(find_largest_size(parts)).count};
   for (const Bytes part : parts) {
-    schedule.lane_count =
-        std::max(schedule.lane_count, divide_rounding_up(part.size(), kSegmentSize));
     schedule.signature = mix_bits(schedule.signature + part.size() + 1);
   }
   return schedule;
@@ -54,7 +71,7 @@ Schedule divide_parts(std::span<const Bytes> parts) {
 // The messages of a ring go to the previous rank.
 struct Ring {
   [[nodiscard]] Bytes get_part_segment(std::size_t distance, std::size_t lane) const {
-    return get_segment(parts[find_rank(member, distance)], lane);
+    return segments.get_segment(parts[find_rank(member, distance)], lane);
   }
 
   [[nodiscard]] Step make_exchange(Bytes outgoing, Bytes incoming) const {
@@ -69,12 +86,14 @@ struct Ring {
                                       Bytes output, const Reduction& reduction) const {
     const Bytes previous = get_part_segment(step + 1, lane);
     const Bytes local = get_part_segment(step + 2, lane);
-    const Bytes partial = get_segment(scratch, step % 2).first(local.size());
+    const Bytes partial = segments.get_segment(scratch, step % 2).first(local.size());
     const bool is_last = step + 1 == get_step_count();
     Step result = make_exchange(
-        step == 0 ? previous : get_segment(scratch, 1 - step % 2).first(previous.size()), partial);
+        step == 0 ? previous : segments.get_segment(scratch, 1 - step % 2).first(previous.size()),
+        partial);
+    const Bytes destination = is_last ? segments.get_segment(output, lane) : partial;
     result.finish = [=, &reduction](int) {
-      reduction.combine(is_last ? get_segment(output, lane) : partial, partial, local, is_last);
+      reduction.combine(destination, partial, local, is_last);
     };
     return result;
   }
@@ -85,6 +104,7 @@ struct Ring {
 
   Membership member;
   std::vector<Bytes> parts;
+  Segments segments{find_largest_size(parts)};
 };
 
 // Gloo gives each rank the same number of equal pieces: at least two, of at most 1 MiB.
@@ -120,6 +140,7 @@ Schedule make_star(Membership member, std::vector<Bytes> parts, Bytes local, int
   return {.lane_count = static_cast<std::size_t>(member.rank_count),
           .step_count = 1,
           .make_step = make_step,
+          .run_length = static_cast<std::size_t>(member.rank_count),
           .signature = static_cast<std::uint64_t>(root)};
 }
 
@@ -129,7 +150,7 @@ Schedule make_all_reduce(Membership member, Bytes buffer, const Reduction& reduc
   const Ring ring{member, divide_like_gloo(buffer, member.rank_count, reduction.element_size)};
   Schedule schedule = divide_parts(ring.parts);
   schedule.step_count = 2 * ring.get_step_count();
-  schedule.scratch_size = 2 * kSegmentSize;
+  schedule.scratch_size = 2 * ring.segments.size;
   schedule.make_step = [ring, reduction](std::size_t lane, std::size_t step, Bytes scratch) {
     return step < ring.get_step_count()
                ? ring.make_reduce_step(lane, step, scratch, ring.parts[ring.member.rank], reduction)
@@ -147,7 +168,7 @@ Schedule make_reduce_scatter(Membership member, Bytes output, std::vector<Bytes>
   const Ring ring{member, std::move(input_parts)};
   Schedule schedule = divide_parts(ring.parts);
   schedule.step_count = ring.get_step_count();
-  schedule.scratch_size = 2 * kSegmentSize;
+  schedule.scratch_size = 2 * ring.segments.size;
   schedule.make_step = [=](std::size_t lane, std::size_t step, Bytes scratch) {
     return ring.make_reduce_step(lane, step, scratch, output, reduction);
   };
@@ -159,7 +180,8 @@ Schedule make_all_gather(Membership member, std::vector<Bytes> output_parts, Byt
   Schedule schedule = divide_parts(ring.parts);
   schedule.step_count = 1 + ring.get_step_count();
   schedule.make_step = [=](std::size_t lane, std::size_t step, Bytes) {
-    return step == 0 ? make_copy_step(ring.get_part_segment(0, lane), get_segment(input, lane))
+    return step == 0 ? make_copy_step(ring.get_part_segment(0, lane),
+                                      ring.segments.get_segment(input, lane))
                      : ring.make_gather_step(lane, step - 1);
   };
   return schedule;
@@ -169,12 +191,13 @@ Schedule make_all_gather(Membership member, std::vector<Bytes> output_parts, Byt
 Schedule make_reduce(Membership member, Bytes buffer, int root, const Reduction& reduction) {
   const bool is_root = member.rank == root;
   const bool is_first = find_rank(member, 1) == root;
+  const Segments segments(buffer.size());
   Schedule schedule = divide_parts({&buffer, 1});
   schedule.signature += root;
   schedule.step_count = 2;
-  schedule.scratch_size = kSegmentSize;
+  schedule.scratch_size = segments.size;
   schedule.make_step = [=](std::size_t lane, std::size_t step, Bytes scratch) -> Step {
-    const Bytes local = get_segment(buffer, lane);
+    const Bytes local = segments.get_segment(buffer, lane);
     const Bytes partial = scratch.first(local.size());
     if (step == 0 && !is_first) {
       return {.receive = Message{find_rank(member, 1), partial}, .finish = [=](int) {
@@ -191,15 +214,16 @@ Schedule make_reduce(Membership member, Bytes buffer, int root, const Reduction&
 
 // A pipeline along the ring, from the root.
 Schedule make_broadcast(Membership member, Bytes buffer, int root) {
+  const Segments segments(buffer.size());
   Schedule schedule = divide_parts({&buffer, 1});
   schedule.signature += root;
   schedule.step_count = 2;
   schedule.make_step = [=](std::size_t lane, std::size_t step, Bytes) -> Step {
     if (step == 0 && member.rank != root) {
-      return {.receive = Message{find_rank(member, 1), get_segment(buffer, lane)}};
+      return {.receive = Message{find_rank(member, 1), segments.get_segment(buffer, lane)}};
     }
     if (step == 1 && find_rank(member, -1) != root) {
-      return {.send = Message{find_rank(member, -1), get_segment(buffer, lane)}};
+      return {.send = Message{find_rank(member, -1), segments.get_segment(buffer, lane)}};
     }
     return {};
   };
@@ -214,21 +238,36 @@ Schedule make_scatter(Membership member, Bytes output, std::vector<Bytes> input_
   return make_star(member, std::move(input_parts), output, root, /*is_inward=*/false);
 }
 
-// A pairwise exchange. The copy comes last, while the messages are in flight.
+// A pairwise exchange for each segment. The copy comes last, while the messages are in flight.
 Schedule make_all_to_all(Membership member, std::vector<Bytes> output_parts,
                          std::vector<Bytes> input_parts) {
-  return {.lane_count = static_cast<std::size_t>(member.rank_count),
+  const auto rank_count = static_cast<std::size_t>(member.rank_count);
+  SPRAY_CHECK(output_parts.at(member.rank).size() == input_parts.at(member.rank).size());
+  std::size_t segment_count = 0;
+  for (std::size_t rank = 0; rank < rank_count; ++rank) {
+    segment_count = std::max({segment_count, Segments(output_parts[rank].size()).count,
+                              Segments(input_parts[rank].size()).count});
+  }
+  const auto make_step = [=, outputs = std::move(output_parts), inputs = std::move(input_parts)](
+                             std::size_t lane, std::size_t, Bytes) -> Step {
+    const auto find_message = [&](std::span<const Bytes> parts, int rank) {
+      const Segments segments(parts[rank].size());
+      const std::size_t index = lane / rank_count;
+      return index < segments.count
+                 ? std::optional(
+                       Message{rank, segments.get_segment(parts[rank], index), parts[rank].size()})
+                 : std::nullopt;
+    };
+    const auto distance = static_cast<std::ptrdiff_t>(lane % rank_count + 1);
+    const auto send = find_message(inputs, find_rank(member, distance));
+    const auto receive = find_message(outputs, find_rank(member, -distance));
+    const bool is_local = send && receive && send->peer_rank == member.rank;
+    return is_local ? make_copy_step(receive->buffer, send->buffer) : Step{send, receive};
+  };
+  return {.lane_count = segment_count * rank_count,
           .step_count = 1,
-          .make_step = [member, outputs = std::move(output_parts), inputs = std::move(input_parts)](
-                           std::size_t lane, std::size_t, Bytes) -> Step {
-            const auto distance = static_cast<std::ptrdiff_t>(lane + 1);
-            const int destination = find_rank(member, distance);
-            const int source = find_rank(member, -distance);
-            if (source == member.rank) {
-              return make_copy_step(outputs[source], inputs[source]);
-            }
-            return {Message{destination, inputs[destination]}, Message{source, outputs[source]}};
-          }};
+          .make_step = make_step,
+          .run_length = rank_count};
 }
 
 // The dissemination algorithm.

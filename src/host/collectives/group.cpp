@@ -6,14 +6,10 @@
 
 #include "base/hash.hpp"
 #include "host/backend/library_thread.hpp"
+#include "host/collectives/poll_pacer.hpp"
 
 namespace spray::collectives {
 namespace {
-
-// A job that is submitted during a poll waits for its end, so a poll lasts a fraction of the time
-// since the last step, within these bounds.
-constexpr std::chrono::nanoseconds kMinPollTime = std::chrono::microseconds{20};
-constexpr std::chrono::nanoseconds kMaxPollTime = std::chrono::milliseconds{1};
 
 // The upper half of a tag is 0 for a send, and otherwise numbers the phases of the collectives.
 constexpr std::uint64_t make_collective_tag(std::uint64_t phase_number) {
@@ -27,9 +23,12 @@ std::exception_ptr make_job_error(const Job& job, const std::string& cause) {
 
 }  // namespace
 
-Group::Group(int rank, const messaging::EndpointSettings& settings,
+Group::Group(int rank, std::size_t thread_count, const messaging::EndpointSettings& settings,
              const NameExchange& exchange_names)
-    : endpoint_(settings), peers_{endpoint_, exchange_names(endpoint_.get_name()), rank} {
+    : peers_(rank, settings, exchange_names), share_{0, thread_count} {
+  for (std::size_t index = 1; index < thread_count; ++index) {
+    workers_.emplace_back(rank, Share{index, thread_count}, settings, exchange_names);
+  }
   thread_ = backend::start_library_thread("spray-group", [this] { run_thread(); });
 }
 
@@ -70,12 +69,14 @@ void Group::run_thread() {
   } catch (const std::exception& error) {
     cause = error.what();
   }
-  endpoint_.fail_group(cause);
+  std::ranges::for_each(workers_, &LaneWorker::request_abort);
+  peers_.endpoint.fail_group(cause);
+  workers_.clear();
   fail_jobs(cause);
 }
 
 std::string Group::run_jobs() {
-  for (auto step_time = Clock::now();;) {
+  for (PollPacer pacer;;) {
     std::unique_lock lock(mutex_);
     state_change_.wait(lock,
                        [this] { return has_job() || !submitted_jobs_.empty() || abort_cause_; });
@@ -94,13 +95,9 @@ std::string Group::run_jobs() {
     lock.unlock();
 
     has_advanced |= advance_jobs();
-    const auto now = Clock::now();
-    step_time = has_advanced ? now : step_time;
+    const std::chrono::nanoseconds timeout = pacer.select_timeout(has_advanced);
     if (has_job()) {
-      endpoint_.make_progress(has_advanced
-                                  ? std::chrono::nanoseconds{}
-                                  : std::clamp<std::chrono::nanoseconds>(
-                                        (now - step_time) / 4, kMinPollTime, kMaxPollTime));
+      peers_.endpoint.make_progress(timeout);
     }
   }
 }
@@ -124,27 +121,48 @@ bool Group::advance_job(RunningJob& running) {
     running.start_time = Clock::now();
   }
   bool has_advanced = running.runner.advance_lanes();
-  while (running.runner.is_finished()) {
+  while (is_phase_finished(running)) {
     if (running.phase_index == job.phases.size()) {
       finish_job(job, nullptr);
       running.job.reset();
       running.phase_index = 0;
       return true;
     }
-    Schedule schedule = job.phases[running.phase_index++]();
-    for (const char character : job.name) {
-      schedule.signature = mix_bits(schedule.signature + character);
-    }
-    running.runner.start_schedule(
-        std::move(schedule), job.tag ? *job.tag : make_collective_tag(phase_count_++), !job.tag);
+    start_phase(running);
     has_advanced |= running.runner.advance_lanes();
   }
   if (!has_advanced && job.timeout && Clock::now() - running.start_time > *job.timeout) {
-    throw messaging::GroupError(fmt::format("{} has waited for rank {} until its timeout of {} ms",
-                                            job.name, running.runner.find_awaited_rank(),
-                                            job.timeout->count()));
+    const int rank = running.runner.find_awaited_rank();
+    throw messaging::GroupError(fmt::format(
+        "{} has waited{} until its timeout of {} ms", job.name,
+        rank == kAnyRank ? "" : fmt::format(" for rank {}", rank), job.timeout->count()));
   }
   return has_advanced;
+}
+
+void Group::start_phase(RunningJob& running) {
+  const Job& job = *running.job;
+  Schedule schedule = job.phases[running.phase_index++]();
+  if (job.tag) {
+    running.runner.start_schedule(std::move(schedule), *job.tag, std::nullopt);
+    return;
+  }
+  for (const char character : job.name) {
+    schedule.signature = mix_bits(schedule.signature + character);
+  }
+  const std::uint64_t first_tag = make_collective_tag(phase_count_++);
+  for (LaneWorker& worker : workers_) {
+    worker.start_collective(schedule, first_tag);
+  }
+  running.runner.start_schedule(std::move(schedule), first_tag, share_);
+}
+
+// Every worker is asked, so that its error ends the wait for the others.
+bool Group::is_phase_finished(const RunningJob& running) {
+  const bool have_workers_finished =
+      running.job->tag ||
+      std::ranges::count_if(workers_, &LaneWorker::is_finished) == std::ssize(workers_);
+  return have_workers_finished && running.runner.is_finished();
 }
 
 void Group::finish_job(Job& job, const std::exception_ptr& error) {

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "host/collectives/algorithms.hpp"
-#include "host/collectives/schedule_runner.hpp"
+#include "host/collectives/lane_worker.hpp"
 
 namespace spray::collectives {
 
@@ -26,10 +26,9 @@ struct Job {
 // any rank, every job ends with GroupError.
 class Group {
  public:
-  // Takes this rank's name, and returns all names by rank.
-  using NameExchange = std::function<std::vector<messaging::Name>(const messaging::Name&)>;
-
-  Group(int rank, const messaging::EndpointSettings& settings, const NameExchange& exchange_names);
+  // Each of the `thread_count` threads has an endpoint, so every rank needs the same count.
+  Group(int rank, std::size_t thread_count, const messaging::EndpointSettings& settings,
+        const NameExchange& exchange_names);
   Group(const Group&) = delete;
   Group& operator=(const Group&) = delete;
   // Aborts the jobs that have not finished.
@@ -44,14 +43,14 @@ class Group {
   // Waits until no collective is left.
   void wait_for_collectives();
 
-  // Returns when every job has finished and the endpoint is closed.
+  // Returns when every job has finished and the endpoints are closed.
   void abort_group(const std::string& cause);
 
  private:
   using Clock = std::chrono::steady_clock;
 
   struct RunningJob {
-    explicit RunningJob(const Peers& peers) : runner(peers) {}
+    explicit RunningJob(Peers& peers) : runner(peers) {}
 
     std::optional<Job> job;
     std::size_t phase_index = 0;
@@ -65,14 +64,16 @@ class Group {
   // These return whether a step has ended.
   bool advance_jobs();
   bool advance_job(RunningJob& running);
+  void start_phase(RunningJob& running);
+  [[nodiscard]] bool is_phase_finished(const RunningJob& running);
   void finish_job(Job& job, const std::exception_ptr& error);
   void fail_jobs(const std::string& cause);
   [[nodiscard]] bool has_job() const {
     return collective_.job || !waiting_collectives_.empty() || !transfers_.empty();
   }
 
-  messaging::GroupEndpoint endpoint_;
   Peers peers_;
+  Share share_;
 
   std::mutex mutex_;  // Guards the members up to `is_closed_`.
   std::condition_variable state_change_;
@@ -82,6 +83,7 @@ class Group {
   bool is_closed_ = false;
 
   // These belong to the thread.
+  std::list<LaneWorker> workers_;
   std::deque<Job> waiting_collectives_;
   RunningJob collective_{peers_};
   std::list<RunningJob> transfers_;

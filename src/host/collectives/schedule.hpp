@@ -15,6 +15,7 @@ inline constexpr int kAnyRank = -1;
 struct Message {
   int peer_rank = 0;  // A receive may have kAnyRank.
   Bytes buffer;
+  std::uint64_t signature = 0;  // Like the schedule's, for what only these two ranks know.
 };
 
 // A step ends when both messages have. `finish` then gets the rank from which it has received.
@@ -33,6 +34,8 @@ struct Schedule {
   // `scratch` has `scratch_size` bytes, and belongs to the lane.
   std::function<Step(std::size_t lane, std::size_t step, Bytes scratch)> make_step = {};
   std::size_t scratch_size = 0;
+  // Each run of this many lanes goes to one thread.
+  std::size_t run_length = 1;
   // A hash of the arguments on which all ranks must agree.
   std::uint64_t signature = 0;
 };

@@ -12,15 +12,19 @@ constexpr std::size_t kMaxLaneCount = 8;
 
 }  // namespace
 
+std::size_t Share::find_next_lane(const Schedule& schedule, std::size_t lane) const {
+  const std::size_t run = lane / schedule.run_length;
+  const std::size_t next_run = run + (index + count - run % count) % count;
+  return std::min(std::max(lane, next_run * schedule.run_length), schedule.lane_count);
+}
+
 void ScheduleRunner::start_schedule(Schedule schedule, std::uint64_t first_tag,
-                                    bool is_collective) {
+                                    std::optional<Share> share) {
   SPRAY_CHECK(is_finished());
   schedule_ = std::move(schedule);
   first_tag_ = first_tag;
-  is_collective_ = is_collective;
-  message_data_ =
-      static_cast<std::uint32_t>(is_collective ? mix_bits(schedule_.signature) : peers_.local_rank);
-  next_lane_index_ = 0;
+  share_ = share;
+  next_lane_index_ = share_.value_or(Share{}).find_next_lane(schedule_, 0);
 }
 
 bool ScheduleRunner::advance_lanes() {
@@ -31,7 +35,8 @@ bool ScheduleRunner::advance_lanes() {
     }
     lanes_.splice(lanes_.end(), free_lanes_, free_lanes_.begin());
     Lane& lane = lanes_.back();
-    lane.index = next_lane_index_++;
+    lane.index = next_lane_index_;
+    next_lane_index_ = share_.value_or(Share{}).find_next_lane(schedule_, lane.index + 1);
     lane.step_index = 0;
     lane.scratch.resize(std::max(lane.scratch.size(), schedule_.scratch_size));
     has_advanced = true;
@@ -56,9 +61,9 @@ bool ScheduleRunner::advance_lane(Lane& lane) {
     if (send && !lane.has_posted_send) {
       lane.has_posted_send =
           peers_.endpoint.post_send(peers_.names.at(send->peer_rank), first_tag_ + lane.index,
-                                    send->buffer, lane.send, message_data_);
+                                    send->buffer, lane.send, compute_message_data(*send));
     }
-    if (receive && lane.receive.is_done && is_collective_) {
+    if (receive && lane.receive.is_done && share_) {
       check_message(lane);
     }
     if ((send && !lane.send.is_done) || (receive && !lane.receive.is_done)) {
@@ -87,9 +92,15 @@ void ScheduleRunner::start_step(Lane& lane) {
   }
 }
 
+std::uint32_t ScheduleRunner::compute_message_data(const Message& message) const {
+  return static_cast<std::uint32_t>(
+      share_ ? mix_bits(mix_bits(schedule_.signature) + message.signature) : peers_.local_rank);
+}
+
 void ScheduleRunner::check_message(const Lane& lane) const {
   const Message& message = *lane.step->receive;
-  if (lane.receive.remote_data != message_data_ || lane.receive.size != message.buffer.size()) {
+  if (lane.receive.remote_data != compute_message_data(message) ||
+      lane.receive.size != message.buffer.size()) {
     throw messaging::GroupError(
         fmt::format("rank {} has called another collective than rank {}, or passed another size, "
                     "data type, operator or root",

@@ -8,21 +8,36 @@
 
 namespace spray::collectives {
 
-// What the schedules of one rank share.
+// Takes the name of one of this rank's endpoints, and returns those of its counterparts by rank.
+using NameExchange = std::function<std::vector<messaging::Name>(const messaging::Name&)>;
+
 struct Peers {
-  messaging::GroupEndpoint& endpoint;
-  std::vector<messaging::Name> names;  // By rank.
-  int local_rank = 0;
+  Peers(int rank, const messaging::EndpointSettings& settings, const NameExchange& exchange_names)
+      : endpoint(settings), names(exchange_names(endpoint.get_name())), local_rank(rank) {}
+
+  messaging::GroupEndpoint endpoint;
+  std::vector<messaging::Name> names;
+  int local_rank;
+};
+
+// The lanes of a collective that thread `index` of `count` runs. The threads take runs in turn.
+struct Share {
+  std::size_t index = 0;
+  std::size_t count = 1;
+
+  // The first from `lane` on, or else the schedule's `lane_count`.
+  [[nodiscard]] std::size_t find_next_lane(const Schedule& schedule, std::size_t lane) const;
 };
 
 // Posts the messages of one schedule at a time. It must outlive them, or the group's failure.
 class ScheduleRunner {
  public:
-  explicit ScheduleRunner(const Peers& peers) : peers_(peers) {}
+  explicit ScheduleRunner(Peers& peers) : peers_(peers) {}
 
-  // Lane i has the tag `first_tag` + i. A message of a collective carries the signature, which the
-  // receiver compares along with the size. Any other carries the sender's rank.
-  void start_schedule(Schedule schedule, std::uint64_t first_tag, bool is_collective);
+  // Lane i has the tag `first_tag` + i. Only a collective has a `share`. Its messages carry the
+  // signature, which the receiver compares along with the size. Any other carries the sender's
+  // rank.
+  void start_schedule(Schedule schedule, std::uint64_t first_tag, std::optional<Share> share);
 
   // Ends and starts steps, and returns whether there was one. Throws GroupError if a peer has other
   // arguments.
@@ -48,13 +63,13 @@ class ScheduleRunner {
 
   bool advance_lane(Lane& lane);
   void start_step(Lane& lane);
+  [[nodiscard]] std::uint32_t compute_message_data(const Message& message) const;
   void check_message(const Lane& lane) const;
 
-  const Peers& peers_;
+  Peers& peers_;
   Schedule schedule_;
   std::uint64_t first_tag_ = 0;
-  bool is_collective_ = false;
-  std::uint32_t message_data_ = 0;
+  std::optional<Share> share_;
   std::size_t next_lane_index_ = 0;
   std::list<Lane> lanes_;
   std::list<Lane> free_lanes_;  // They keep their scratch memory.

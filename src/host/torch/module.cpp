@@ -54,14 +54,15 @@ std::vector<messaging::Name> exchange_names(const messaging::Name& local_name,
   return names;
 }
 
-c10::intrusive_ptr<c10d::Backend> create_backend(int rank, std::chrono::milliseconds timeout,
+c10::intrusive_ptr<c10d::Backend> create_backend(int rank, std::size_t thread_count,
+                                                 std::chrono::milliseconds timeout,
                                                  const std::string& addresses,
                                                  const python::function& gather_values) {
   const auto settings = messaging::EndpointSettings::read_environment(
       addresses.c_str(), static_cast<std::uint32_t>(std::clamp<std::int64_t>(
                              timeout.count(), kMinTimeoutMs, kMaxTimeoutMs)));
   const std::shared_ptr<Group> group(
-      new Group(rank, settings,
+      new Group(rank, thread_count, settings,
                 [&](const messaging::Name& name) { return exchange_names(name, gather_values); }),
       delete_group);
   std::erase_if(open_groups, std::mem_fn(&std::weak_ptr<Group>::expired));

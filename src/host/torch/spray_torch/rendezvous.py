@@ -10,6 +10,8 @@ from typing import Any
 
 POLL_PERIOD = 0.005
 DISCARD_PORT = 9
+MAX_DEFAULT_THREAD_COUNT = 4
+MAX_THREAD_COUNT = 16
 
 
 class Rendezvous:
@@ -50,6 +52,19 @@ class Rendezvous:
         key = f"spray/{self._prefix}/{self._exchange_count}"
         self._store.set(f"{key}/{self._rank}", value)
         return self._get_values([f"{key}/{rank}" for rank in range(self._rank_count)])
+
+
+def select_thread_count(rendezvous: Rendezvous) -> int:
+    """Returns the least of the ranks' SPRAY_TORCH_THREADS. Each thread has an endpoint."""
+    core_count = len(os.sched_getaffinity(0)) // int(os.environ.get("LOCAL_WORLD_SIZE", 1))
+    default_count = min(max(core_count // 2, 1), MAX_DEFAULT_THREAD_COUNT)
+    # A simulated NIC or a fixed port takes one endpoint.
+    if any(map(os.environ.get, ("SPRAY_CLUSTER", "SPRAY_PORT"))):
+        default_count = 1
+    text = os.environ.get("SPRAY_TORCH_THREADS") or str(default_count)
+    if not text.isdecimal() or not 1 <= int(text) <= MAX_THREAD_COUNT:
+        raise ValueError(f"SPRAY_TORCH_THREADS is {text!r}; expected 1 to {MAX_THREAD_COUNT}")
+    return min(map(int, rendezvous.gather_values(text.encode())))
 
 
 def find_source_address(host: str) -> str:

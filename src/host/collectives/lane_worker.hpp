@@ -1,0 +1,46 @@
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "host/collectives/schedule_runner.hpp"
+
+namespace spray::collectives {
+
+// Runs one share of a group's large collectives, on an endpoint and a thread of its own. One thread
+// receives for an endpoint, and is the limit of its rate.
+class LaneWorker {
+ public:
+  LaneWorker(int rank, Share share, const messaging::EndpointSettings& settings,
+             const NameExchange& exchange_names);
+  LaneWorker(const LaneWorker&) = delete;
+  LaneWorker& operator=(const LaneWorker&) = delete;
+  // Returns when the endpoint is closed.
+  ~LaneWorker();
+
+  // Requires is_finished. It has no effect if the share of `schedule` is empty.
+  void start_collective(const Schedule& schedule, std::uint64_t first_tag);
+
+  // Rethrows the error that has ended the thread.
+  [[nodiscard]] bool is_finished();
+
+  // Makes the thread fail the endpoint's group, and does not wait for that.
+  void request_abort();
+
+ private:
+  void run_thread();
+  void run_collective();
+
+  Peers peers_;
+  Share share_;
+  ScheduleRunner runner_{peers_};  // Belongs to the thread while `is_running_`.
+
+  std::mutex mutex_;  // Guards the next two members, and the change of the third.
+  bool is_running_ = false;
+  std::exception_ptr error_;
+  std::atomic<bool> is_aborted_ = false;
+  std::condition_variable state_change_;
+  std::thread thread_;
+};
+
+}  // namespace spray::collectives
