@@ -3,12 +3,16 @@
 import copy
 import datetime
 import os
+import subprocess
+import sys
+import tempfile
 import unittest
 from collections.abc import Callable
 from typing import Any
 
 import torch
 import torch.distributed as dist
+from torch.distributed import checkpoint, pipelining
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
@@ -185,6 +189,18 @@ class ErrorTest(unittest.TestCase):
                 dist.recv(torch.ones(1), src=0, group=groups[1])
         dist.barrier()
 
+    def test_forked_child_exits_and_leaves_the_group_usable(self) -> None:
+        script = (
+            "import os, signal, sys, torch.distributed as dist\n"
+            "dist.init_process_group('spray', store=dist.HashStore(), rank=0, world_size=1)\n"
+            "if os.fork() == 0: signal.alarm(60); sys.exit(0)\n"
+            "assert os.wait()[1] == 0\n"
+            "dist.barrier()\n"
+        )
+        if RANK == 0:
+            subprocess.run([sys.executable, "-c", script], check=True, timeout=100)
+        dist.barrier()
+
     def test_new_group_ignores_the_keys_of_a_destroyed_one(self) -> None:
         for _ in range(3):
             dist.destroy_process_group()
@@ -224,6 +240,25 @@ class TrainingTest(unittest.TestCase):
             lambda model: parallel.parallelize_module(model, mesh, plan), is_replicated=True
         )
         torch.testing.assert_close(output + 0, self.train_model(copy.copy, is_replicated=True))
+
+    def test_pipeline_gives_the_output_of_a_local_model(self) -> None:
+        torch.manual_seed(0)
+        layers = torch.nn.Sequential(*(torch.nn.Linear(4, 4) for _ in RANKS))
+        inputs = torch.randn(8, 4)
+        stage = pipelining.PipelineStage(layers[RANK], RANK, len(RANKS), torch.device("cpu"))
+        schedule = pipelining.Schedule1F1B(stage, 4, loss_fn=torch.nn.functional.mse_loss)
+        output = schedule.step(*([inputs] if RANK == 0 else []), target=inputs)
+        if RANK == RANKS[-1]:
+            torch.testing.assert_close(output, layers(inputs))
+
+    def test_sharded_checkpoint_loads_again(self) -> None:
+        mesh = init_device_mesh("cpu", (len(RANKS),))
+        saved, loaded = (fully_shard(torch.nn.Linear(8, 8), mesh=mesh) for _ in range(2))
+        paths = [self.enterContext(tempfile.TemporaryDirectory())]
+        dist.broadcast_object_list(paths, src=0)
+        checkpoint.save(saved.state_dict(), checkpoint_id=paths[0])
+        checkpoint.load(loaded.state_dict(), checkpoint_id=paths[0])
+        check_equal(loaded.weight.full_tensor(), saved.weight.full_tensor())
 
     def test_communication_hooks_give_the_results_of_gloo(self) -> None:
         def train_with_hook(group: object, hook: object) -> Any:

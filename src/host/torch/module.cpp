@@ -3,6 +3,7 @@
 #include <pybind11/chrono.h>
 #include <pybind11/stl.h>
 #include <torch/csrc/utils/pybind.h>
+#include <unistd.h>
 
 #include "host/torch/backend.hpp"
 
@@ -19,8 +20,12 @@ constexpr std::int64_t kMaxTimeoutMs = 3'600'000;
 // The interpreter's lock guards it.
 std::vector<std::weak_ptr<Group>> open_groups;
 
-// The group's thread takes the interpreter's lock to free a tensor.
-void delete_group(Group* group) {
+// The group's thread takes the interpreter's lock to free a tensor. A forked child has no such
+// thread, and must not close its parent's endpoints.
+void delete_group(Group* group, pid_t owner_id) {
+  if (getpid() != owner_id) {
+    return;
+  }
   std::optional<python::gil_scoped_release> release;
   if (Py_IsInitialized() != 0 && PyGILState_Check() != 0) {
     release.emplace();
@@ -64,7 +69,7 @@ c10::intrusive_ptr<c10d::Backend> create_backend(int rank, std::size_t thread_co
   const std::shared_ptr<Group> group(
       new Group(rank, thread_count, settings,
                 [&](const messaging::Name& name) { return exchange_names(name, gather_values); }),
-      delete_group);
+      [owner_id = getpid()](Group* pointer) { delete_group(pointer, owner_id); });
   std::erase_if(open_groups, std::mem_fn(&std::weak_ptr<Group>::expired));
   open_groups.push_back(group);
   return c10::make_intrusive<Backend>(group, timeout);
@@ -75,6 +80,12 @@ c10::intrusive_ptr<c10d::Backend> create_backend(int rank, std::size_t thread_co
 PYBIND11_MODULE(_backend, module) {
   module.def("create_backend", create_backend);
   python::module_::import("atexit").attr("register")(python::cpp_function(close_groups));
+  const python::cpp_function forget_threads([] {
+    open_groups.clear();
+    Work::forget_callbacks();
+  });
+  python::module_::import("os").attr("register_at_fork")(python::arg("after_in_child") =
+                                                             forget_threads);
 }
 
 }  // namespace spray::torch_backend

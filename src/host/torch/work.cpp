@@ -40,6 +40,8 @@ void Work::wait_for_callbacks() {
   }
 }
 
+void Work::forget_callbacks() { callback_thread_count = 0; }
+
 void Work::complete_future(const std::exception_ptr& error) {
   if (error) {
     future_->setError(error);

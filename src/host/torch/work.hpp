@@ -17,6 +17,8 @@ class Work final : public c10d::Work {
 
   // Returns when no callback of a future runs any more.
   static void wait_for_callbacks();
+  // For a forked child, which has none of their threads.
+  static void forget_callbacks();
 
   bool wait(std::chrono::milliseconds timeout) override;
   int sourceRank() const override { return source_rank_; }

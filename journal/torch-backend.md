@@ -1,0 +1,47 @@
+# The back end for torch.distributed
+
+## The problem
+
+The PyTorch example needed mpirun and its own process group over mpi4py, with three collectives. Nobody runs a job that way. The goal: a stock script, Gloo's weights, and a
+64 MiB all-reduce on four ranks 1.5 times as fast as Gloo's, or 3 times with 1% loss.
+
+## Structure
+
+The collectives work on bytes and know nothing of PyTorch, so CI tests them without its 1.6 GB. A schedule is a function from a lane and a step to at most one send, one receive and a
+computation. Lanes are independent, which gives the pipeline, and later gave the division among threads for free.
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| Equal weights | Gloo's parts and its direction around the ring | Sums of floats depend on the order. The digests were equal at the first run |
+| Overlap of collectives | One at a time | Queued operations on one tensor are then right, as with NCCL |
+| Callbacks of futures | A thread for each | PowerSGD waits for a collective inside a callback, which would block the group's thread |
+| Import | An entry point in `torch.backends` | The script stays unchanged |
+| Rendezvous | A random prefix, by challenge and response | The store keeps the names of a destroyed group. A counter for each rank would differ after a rank died before its first use |
+| Mismatched calls | A hash of the arguments in each message | Equal sizes of different types would otherwise give a wrong sum |
+
+## One endpoint was as slow as Gloo
+
+With one endpoint the all-reduce took 108 ms against Gloo's 123. The profile was flat: kernel copies 10%, checksums 8%, the sum 5%. All of the receiving, the acknowledgements and the
+building of datagrams run under one lock. Two and four process groups on slices of the tensor took the same processor time (117, 112 and 127 ms for a rank) in 108, 86 and 73 ms on
+a busy machine. So a group now has several endpoints, which take the lanes in turn.
+
+Milliseconds on an idle machine with 32 AMD EPYC cores, between namespaces with MTU 1500; medians of three turns. Each row changes one thing from the third, whose segments had 128 KiB to 1 MiB.
+
+| Design | 1 MiB | 8 MiB | 64 MiB | 64 MiB, 1% loss |
+| --- | ---: | ---: | ---: | ---: |
+| 1 endpoint | 3.9 | 17.8 | 108 | 326 |
+| 2 endpoints | 3.9 | 16.1 | 69 | |
+| 4 endpoints | 4.9 | 14.1 | 52 | 122 |
+| `SPRAY_SEND_THREADS=2` | 4.6 | 14.0 | 52 | 140 |
+| `SPRAY_SEND_THREADS=1` | 4.0 | 13.9 | 59 | |
+| The same with 8 endpoints | 4.1 | 11.5 | 49 | 134 |
+| 4 lanes at a time, not 8 | 3.9 | 12.9 | 49 | |
+| Segments up to 512 KiB | 4.1 | 12.6 | 50 | |
+| Segments from 256 KiB, a quarter of a part | 4.1 | 13.4 | 51 | |
+| Segments from 64 KiB (chosen) | 3.3 | 12.9 | 48 | |
+| Gloo | 5.6 | 19.4 | 123 | 724 |
+
+Only the endpoints matter: rows that are the same design at 64 MiB differ by 10%. The first guess, that the segment size was the limit, came from a machine at a load of 30, where
+Gloo alone varied from 109 to 269 ms. Pinning the ranks to 8 of its cores made both slower, and no steadier.
+
+The better place for this is libspray, where MPI and NCCL would gain too: several receiving threads behind one address.
