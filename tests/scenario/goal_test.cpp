@@ -49,6 +49,18 @@ program 1 {
             "rank,node,source\n0,0,work\n0,1,start of out\n0,2,out\n0,3,more\n1,0,\n");
 }
 
+TEST(GoalTest, IrequiresKeepsTheOrderOfACpuAndOfEqualTags) {
+  EXPECT_THAT(convert_ranks({"a: calc 1\nb: calc 2\nc: calc 3\na irequires b"}), HasSubstr(R"(
+  compute 0us stream 1
+  compute 2ns stream 1 after 1
+  compute 1ns stream 1 after 2
+  compute 3ns stream 1
+})"));
+  EXPECT_THAT(convert_ranks({"a: send 1b to 1\nb: send 2b to 1\nc: calc 3\nc irequires a",
+                             "x: recv 9b from 0\ny: recv 9b from 0\ny requires x"}),
+              HasSubstr("  receive 1B slot 0\n  receive 2B slot 0 after 1\n"));
+}
+
 TEST(GoalTest, AcceptsFilesAsUsersSaveThem) {
   EXPECT_EQ(import_text("\xEF\xBB\xBF/* A title\r\n*/ NUM_RANKS\t2\r\n\r\nrank 1{ Recv 10 B from 0 "
                         "nic 0 tag 3 }\r\n"

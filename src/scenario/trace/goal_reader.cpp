@@ -221,29 +221,30 @@ class GoalParser {
     return entry->second;
   }
 
-  // `irequires` waits for an empty node that has the predecessors and the stream of the named one.
+  // `irequires` waits for an empty node, which takes the named node's predecessors, stream and
+  // position in the file. The named node moves to the front, so that no other starts between them.
   void add_edges(RankTrace& rank) const {
-    std::unordered_map<NodeIndex, NodeIndex> start_nodes;
+    std::map<NodeIndex, NodeIndex> front_indexes;  // By index in the file.
     for (const Dependency& dependency : dependencies_) {
-      NodeIndex predecessor = find_label(dependency.predecessor, dependency);
       if (dependency.is_on_start) {
-        const auto [entry, is_new] = start_nodes.try_emplace(predecessor, rank.nodes.size());
-        if (is_new) {
-          TraceNode start{.operation = {}, .id = rank.nodes[predecessor].id | kIsStart};
-          start.operation.stream = rank.nodes[predecessor].operation.stream;
-          rank.nodes.push_back(start);
-        }
-        predecessor = entry->second;
-      }
-      rank.edges.push_back({predecessor, find_label(dependency.successor, dependency)});
-    }
-    for (Edge& edge : rank.edges) {
-      if (const auto entry = start_nodes.find(edge.successor); entry != start_nodes.end()) {
-        edge.successor = entry->second;
+        front_indexes.try_emplace(find_label(dependency.predecessor, dependency));
       }
     }
-    for (const auto& [node, start] : start_nodes) {
-      rank.edges.push_back({start, node});
+    const auto offset = static_cast<NodeIndex>(front_indexes.size());
+    rank.nodes.insert(rank.nodes.begin(), offset, TraceNode{});
+    for (NodeIndex next_index = 0; auto& [index, front_index] : front_indexes) {
+      front_index = next_index++;
+      TraceNode& node = rank.nodes[offset + index];
+      TraceNode start{.operation = {}, .id = node.id | kIsStart};
+      start.operation.stream = node.operation.stream;
+      rank.nodes[front_index] = std::exchange(node, start);
+      rank.edges.push_back({offset + index, front_index});
+    }
+    for (const Dependency& dependency : dependencies_) {
+      const NodeIndex index = find_label(dependency.predecessor, dependency);
+      const auto entry = dependency.is_on_start ? front_indexes.end() : front_indexes.find(index);
+      rank.edges.push_back({entry == front_indexes.end() ? offset + index : entry->second,
+                            offset + find_label(dependency.successor, dependency)});
     }
   }
 
