@@ -135,6 +135,18 @@ TEST(CollectiveScheduleTest, MembersThatShareAHostUseTheirOwnRails) {
   EXPECT_THAT(execute_schedule({.size = 3200, .kind = kAllReduce}, 8, 4).sent_sizes, Each(1400));
 }
 
+TEST(CollectiveScheduleTest, TheRootOfABroadcastSendsTheWholeBufferInAnyLayout) {
+  for (const auto& [member_count, members_per_host] : {std::pair{2U, 2U}, {4, 4}, {8, 4}, {8, 1}}) {
+    const CollectiveSchedule schedule({.size = 1200, .kind = kBroadcast}, member_count,
+                                      members_per_host);
+    std::uint64_t sent_size = 0;
+    for (std::uint32_t index = 0; index < schedule.count_sends(0); ++index) {
+      sent_size += schedule.get_send(0, index).size;
+    }
+    EXPECT_EQ(sent_size, 1200U) << member_count << " members, " << members_per_host << " a host";
+  }
+}
+
 TEST(CollectiveScheduleTest, TwoTreesHaveLogarithmicDepthAndLoadNoMemberTwice) {
   for (const std::uint32_t count : {127, 128, 130}) {
     const Execution execution =

@@ -105,6 +105,13 @@ TEST(GraphFileTest, AcceptsNestedRepeatsCommentsAndAnyLetterCase) {
   EXPECT_EQ(parse_graph(text, "job.graph"), parse_graph(kGraphText, "job.graph"));
 }
 
+TEST(GraphFileTest, AcceptsASpaceBeforeAUnitButNoDecimalComma) {
+  EXPECT_EQ(parse_graph(replace_text("send 4KiB", "send 4 KiB"), "job.graph"),
+            parse_graph(kGraphText, "job.graph"));
+  EXPECT_THROW(parse_graph(replace_text("send 4KiB", "send 4,096"), "job.graph"), InputError);
+  EXPECT_THROW(parse_graph(replace_text("send 4KiB", "send 4,5KiB"), "job.graph"), InputError);
+}
+
 TEST(GraphFileTest, RefusesEveryTruncation) {
   for (std::size_t size = 0; size + 1 < kGraphText.size(); ++size) {
     EXPECT_THROW(parse_graph(kGraphText.substr(0, size), "job.graph"), InputError) << size;

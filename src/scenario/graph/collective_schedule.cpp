@@ -24,13 +24,19 @@ std::uint32_t count_ring_passes(CollectiveKind kind) {
 // What a member sends to each other member of its host.
 std::uint64_t compute_local_size(const Collective& collective, std::uint32_t member_count,
                                  std::uint32_t members_per_host) {
-  const std::uint64_t pass_count = count_ring_passes(collective.kind);
-  if (members_per_host == 1 || pass_count == 0) {
-    return scale_size(collective.size, 1, members_per_host);
+  if (members_per_host == 1) {
+    return collective.size;
   }
-  // A pass sends (n - 1) / n of the buffer. With several hosts, 1 / m of that leaves the host.
+  // With several hosts, 1 / m of what a member sends along a chain or a ring leaves the host.
   const std::uint64_t divisor = members_per_host - (members_per_host == member_count ? 1 : 0);
-  return scale_size(collective.size, pass_count * (member_count - 1), member_count * divisor);
+  if (collective.kind == CollectiveKind::kBroadcast || collective.kind == CollectiveKind::kReduce) {
+    return scale_size(collective.size, 1, divisor);
+  }
+  // A pass sends (n - 1) / n of the buffer.
+  const std::uint64_t pass_count = count_ring_passes(collective.kind);
+  return pass_count == 0
+             ? scale_size(collective.size, 1, members_per_host)
+             : scale_size(collective.size, pass_count * (member_count - 1), member_count * divisor);
 }
 
 }  // namespace

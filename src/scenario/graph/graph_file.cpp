@@ -133,17 +133,21 @@ class GraphParser {
 
   template <typename Value>
   Value read_quantity(Value (*parse)(std::string_view), Value max, std::string (*format)(Value)) {
+    std::string text(scanner_.pop_token());
+    if (!scanner_.get_token().empty() && !scanner_.is_word("slot") && !scanner_.is_word("stream") &&
+        !scanner_.is_word("after")) {
+      text += fmt::format(" {}", scanner_.pop_token());  // The unit.
+    }
     std::string problem = "above the limit of ";
     try {
-      if (const Value value = parse(scanner_.get_token()); value <= max) {
-        scanner_.pop_token();
+      if (const Value value = parse(text); value <= max) {
         return value;
       }
       problem += format(max);
     } catch (const InputError& error) {
       problem = error.what();
     }
-    scanner_.throw_error(fmt::format("{}: {}", quote_text(scanner_.get_token()), problem));
+    scanner_.throw_error(fmt::format("{}: {}", quote_text(text), problem));
   }
 
   void parse_header() {
