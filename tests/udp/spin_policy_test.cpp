@@ -23,6 +23,19 @@ TEST(SpinPolicyTest, SleepsAfterSpinTime) {
   EXPECT_FALSE(policy.record_idle_poll(start + SpinPolicy::kSpinTime));
 }
 
+TEST(SpinPolicyTest, DelaysAYieldUnlessTheLatestHasRunAnotherThread) {
+  SpinPolicy policy = make_policy_after_short_wait();
+  const WallTime start{};
+  ASSERT_TRUE(policy.record_idle_poll(start));
+  EXPECT_FALSE(policy.should_yield(start));
+  EXPECT_TRUE(policy.should_yield(start + SpinPolicy::kYieldDelay));
+
+  policy.record_yield(start, start + 10us);
+  EXPECT_TRUE(policy.should_yield(start));
+  policy.record_yield(start, start + 1us);
+  EXPECT_FALSE(policy.should_yield(start));
+}
+
 TEST(SpinPolicyTest, SleepsAtOnceWhileProcessorIsContended) {
   SpinPolicy policy = make_policy_after_short_wait();
   const WallTime now{3ms};

@@ -11,6 +11,7 @@
 
 #include "host/udp/plane_predictor.hpp"
 #include "host/udp/plane_sockets.hpp"
+#include "transport/wire_format.hpp"
 
 namespace spray::udp {
 
@@ -20,6 +21,7 @@ struct ReceivedDatagram {
   const SocketAddress* source;
   std::uint32_t plane;
   bool has_congestion_mark;
+  const transport::DecodedPacket* first_packet = nullptr;  // If it has been decoded already.
 };
 
 // Reads an endpoint's sockets with recvmmsg, and splits what receive offload has merged.
@@ -41,9 +43,16 @@ class BatchReceiver {
   // one. The result is valid until the next call.
   [[nodiscard]] std::span<const ReceivedDatagram> receive_predicted_message();
 
-  // Reads from the first of `planes` with one call that does not block, and removes that plane once
-  // it is empty or has had its part of the round. The result is valid until the next call.
-  [[nodiscard]] std::span<const ReceivedDatagram> receive_batch(PlaneMask& planes);
+  // Reads from `plane` with one call that does not block. The result is valid until the next call
+  // with `thread_index`. Calls that differ in both arguments may be concurrent.
+  [[nodiscard]] std::span<ReceivedDatagram> receive_batch(std::uint32_t plane,
+                                                          std::uint32_t thread_index = 0);
+  // False once `plane` is empty or has had its part of the round.
+  [[nodiscard]] bool needs_batch(std::uint32_t plane) const {
+    return !planes_[plane].is_drained && planes_[plane].round_size < kRoundSize;
+  }
+  // Returns the bytes that the round has read.
+  std::size_t finish_round();
 
   // After a round: the planes that may still hold a datagram which arrived before the round and
   // before `arrival_time`.
@@ -55,11 +64,12 @@ class BatchReceiver {
   // A round ends for a plane after this many bytes. A longer one would delay the ACKs.
   static constexpr std::size_t kRoundSize = 500'000;
 
-  struct Plane {
+  struct alignas(64) Plane {
     std::chrono::nanoseconds arrival_time{0};  // Of the latest message.
     std::size_t round_size = 0;                // Bytes read in this round.
-    std::size_t small_message_count = 0;       // In a row.
-    bool is_drained = true;                    // It was empty at some time in this round.
+    std::size_t round_message_count = 0;
+    std::size_t small_message_count = 0;  // In a row.
+    bool is_drained = true;               // It was empty at some time in this round.
   };
 
   struct MessageControl {
@@ -75,19 +85,27 @@ class BatchReceiver {
     std::array<std::byte, 65'536> data;
   };
 
-  // Fills `datagrams_`, and returns the number of messages.
-  std::size_t read_messages(std::uint32_t plane, std::size_t max_count);
-  void add_message(mmsghdr& header, std::uint32_t plane);
+  // The arguments and the result of one thread's recvmmsg.
+  struct ReceiveCall {
+    ReceiveCall();
+    ReceiveCall(const ReceiveCall&) = delete;
+    ReceiveCall& operator=(const ReceiveCall&) = delete;
+
+    std::array<MessageBuffer, kMessageCount> buffers;
+    std::array<MessageControl, kMessageCount> controls{};
+    std::array<mmsghdr, kMessageCount> headers{};
+    std::vector<ReceivedDatagram> datagrams;
+  };
+
+  // Fills the datagrams of `call`, and returns the number of messages.
+  std::size_t read_messages(ReceiveCall& call, std::uint32_t plane, std::size_t max_count);
+  void add_message(ReceiveCall& call, mmsghdr& header, std::uint32_t plane);
 
   const PlaneSockets& sockets_;
   std::vector<pollfd> poll_descriptors_;
-  std::unique_ptr<std::array<MessageBuffer, kMessageCount>> buffers_;
-  std::array<MessageControl, kMessageCount> controls_{};
-  std::array<mmsghdr, kMessageCount> headers_{};
+  std::array<std::unique_ptr<ReceiveCall>, backend::kMaxUdpPlaneCount> calls_;  // By thread.
   std::array<Plane, backend::kMaxUdpPlaneCount> planes_;
-  std::vector<ReceivedDatagram> datagrams_;
   PlanePredictor predictor_;
-  std::size_t round_message_count_ = 0;
 };
 
 }  // namespace spray::udp

@@ -217,7 +217,7 @@ void BatchSender::piggyback_acks() {
   }
 }
 
-PlaneMask BatchSender::send_batch(Picoseconds now, const SendThreads::SideTask& side_task) {
+PlaneMask BatchSender::send_batch(Picoseconds now, const HelperThreads::SideTask& side_task) {
   ++batch_count_;
   now_ = now;
   piggyback_acks();

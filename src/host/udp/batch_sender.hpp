@@ -9,10 +9,10 @@
 #include <span>
 #include <vector>
 
+#include "host/udp/helper_threads.hpp"
 #include "host/udp/path_mtu.hpp"
 #include "host/udp/peer_table.hpp"
 #include "host/udp/plane_sockets.hpp"
-#include "host/udp/send_threads.hpp"
 #include "transport/packet.hpp"
 #include "transport/profile.hpp"
 
@@ -43,8 +43,9 @@ class BatchSender {
   // Sends and empties the batch, and returns the planes whose socket buffer was full. A packet that
   // the kernel refuses is dropped, and the transport recovers it like any other loss. The caller
   // runs `side_task` while other threads send; it must not use this object.
-  PlaneMask send_batch(Picoseconds now, const SendThreads::SideTask& side_task = {});
+  PlaneMask send_batch(Picoseconds now, const HelperThreads::SideTask& side_task = {});
 
+  [[nodiscard]] HelperThreads& get_threads() { return threads_; }
   [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
 
  private:
@@ -158,7 +159,7 @@ class BatchSender {
   Picoseconds now_{0};
   PlaneMask blocked_planes_ = 0;
 
-  SendThreads threads_;
+  HelperThreads threads_;
 };
 
 }  // namespace spray::udp

@@ -10,7 +10,6 @@
 #include "host/backend/conversion.hpp"
 #include "host/backend/random.hpp"
 #include "host/udp/pack.hpp"
-#include "host/udp/prefetch.hpp"
 
 namespace spray::udp {
 namespace {
@@ -26,9 +25,9 @@ constexpr Picoseconds kBacklogDelay = std::chrono::microseconds{200};
 // and carries the ACKs.
 constexpr std::chrono::microseconds kMaxReplyDelay{20};
 
-// Posts are held for about the time of ten sends, or until they fill a batch. Two writes in flight
-// keep a peer busy for that long.
-constexpr std::chrono::microseconds kMaxHoldTime{50};
+// Behind two writes in flight, posts are held for about the time of five bursts, or until they are
+// enough for several threads.
+constexpr std::chrono::microseconds kMaxHoldTime{100};
 constexpr std::uint64_t kMaxHeldSize = 4 * transport::HostNetwork::kBurstSize;
 constexpr std::uint32_t kMinWriteCountForHold = 2;
 
@@ -94,6 +93,7 @@ Driver::Driver(const backend::Options& options)
       reassembler_(options.timeout),
       path_mtu_(sockets_),
       sender_(sockets_, path_mtu_, options.send_thread_count),
+      parallel_receiver_(receiver_, sender_.get_threads(), sockets_.get_address().mtu),
       profile_(make_profile(options, sockets_)),
       endpoint_(profile_, kLocalNicId),
       evidence_(options.plane_count),
@@ -205,9 +205,7 @@ bool Driver::receive_predicted_message() {
   if (datagrams.empty()) {
     return false;
   }
-  for (const ReceivedDatagram& datagram : datagrams) {
-    handle_datagram(datagram);
-  }
+  handle_datagrams(datagrams);
   finish_round();
   return true;
 }
@@ -230,11 +228,8 @@ bool Driver::receive_round() {
   round_time_ = wall_time_;
   const std::size_t query_count = deferred_queries_.size();
   const PlaneMask readable_planes = receiver_.poll_planes();
-  for (PlaneMask planes = readable_planes; planes != 0;) {
-    for (const ReceivedDatagram& datagram : receiver_.receive_batch(planes)) {
-      handle_datagram(datagram);
-    }
-  }
+  parallel_receiver_.receive_planes(readable_planes,
+                                    [this](auto datagrams) { handle_datagrams(datagrams); });
   handle_deferred_queries(query_count);
   finish_round();
   return readable_planes != 0;
@@ -280,6 +275,12 @@ void Driver::check_peer(spray_peer peer) const {
 void Driver::advance_clock() {
   wall_time_ = std::chrono::steady_clock::now();
   clock_.advance_time(wall_time_, get_protocol_deadline());
+}
+
+void Driver::handle_datagrams(std::span<const ReceivedDatagram> datagrams) {
+  for (const ReceivedDatagram& datagram : datagrams) {
+    handle_datagram(datagram);
+  }
 }
 
 void Driver::handle_datagram(const ReceivedDatagram& datagram) {
@@ -342,6 +343,7 @@ void Driver::handle_notice(NicId source, const ReceivedDatagram& datagram) {
   } else if (notice.kind == DatagramKind::kFinalAck) {
     ReceivedDatagram packet = datagram;
     packet.bytes = datagram.bytes.last(kDatagramHeaderSize);
+    packet.first_packet = nullptr;
     if (handle_packets(source, packet)) {
       peer.has_confirmed_close = true;
       close_handshake_.send_confirmation(peer, datagram.plane);
@@ -359,8 +361,10 @@ void Driver::handle_fragment(NicId source, ReceivedDatagram datagram) {
     return;
   }
   datagram.bytes = reassembler_.add_fragment(datagram.bytes, wall_time_);
+  datagram.first_packet = nullptr;
   if (!datagram.bytes.empty()) {
     handle_packets(source, datagram);
+    parallel_receiver_.finish_placements();  // The reassembler reuses its buffer.
   }
 }
 
@@ -407,7 +411,9 @@ bool Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
   const EndpointAddress& local_address = sockets_.get_address();
   for (auto bytes = datagram.bytes.subspan(sizeof(Envelope)); !bytes.empty();) {
     std::optional<transport::DecodedPacket> packet;
-    if (bytes.size() >= kHeaderSize) {
+    if (datagram.first_packet != nullptr && bytes.data() == &datagram.bytes[sizeof(Envelope)]) {
+      packet = *datagram.first_packet;
+    } else if (bytes.size() >= kHeaderSize) {
       packet = transport::decode_packet(bytes.first<kHeaderSize>(), bytes.subspan(kHeaderSize),
                                         local_address.mtu);
     }
@@ -471,6 +477,10 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
     return;
   }
   SPRAY_CHECK(!is_closing_);
+  // Only these can overlap an earlier packet that is not yet acknowledged.
+  if (std::exchange(peer.placed_incarnation, header.incarnation) != header.incarnation || is_pack) {
+    parallel_receiver_.finish_placements();
+  }
   if (is_pack) {
     packs_.place_pack(header, placement->address, payload);
     return;
@@ -478,8 +488,7 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
   packs_.record_packet(header, member.index);
   if (placement->size != 0) {
     SPRAY_CHECK(placement->size == payload.size());
-    prefetch_later_payload<true>(placement->address, payload.size());
-    std::memcpy(reinterpret_cast<void*>(placement->address), payload.data(), payload.size());
+    parallel_receiver_.place_payload(placement->address, payload);
   }
 }
 
@@ -606,7 +615,10 @@ void Driver::collect_completions() {
     } else {
       completions_.append() = backend::convert_completion(*completion);
     }
-    has_new_receive_completion_ |= completions_.get_size() != earlier_count;
+    if (completions_.get_size() != earlier_count) {
+      has_new_receive_completion_ = true;
+      parallel_receiver_.record_delivery();
+    }
   }
 }
 

@@ -11,6 +11,7 @@
 #include "host/udp/flow_control.hpp"
 #include "host/udp/fragments.hpp"
 #include "host/udp/pack_receiver.hpp"
+#include "host/udp/parallel_receiver.hpp"
 #include "host/udp/peer_table.hpp"
 #include "host/udp/plane_sockets.hpp"
 #include "host/udp/post_queue.hpp"
@@ -100,6 +101,7 @@ class Driver {
   void finish_round();
   // Handles those of the first `count` deferred queries that no earlier datagram can follow.
   void handle_deferred_queries(std::size_t count);
+  void handle_datagrams(std::span<const ReceivedDatagram> datagrams);
   void handle_datagram(const ReceivedDatagram& datagram);
   void handle_introduction(const ReceivedDatagram& datagram);
   [[nodiscard]] Route draw_route(std::uint32_t plane) const;
@@ -122,6 +124,7 @@ class Driver {
   Reassembler reassembler_;
   PathMtuDiscovery path_mtu_;
   BatchSender sender_;
+  ParallelReceiver parallel_receiver_;
   transport::Profile profile_;
   transport::Endpoint endpoint_;
   transport::PlaneEvidenceCounter evidence_;

@@ -72,7 +72,8 @@ struct Peer {
   WallTime next_keepalive_time;
   WallTime last_packet_time = WallTime::min();  // Of its latest packet of any kind.
   PortChecks port_checks;
-  WallTime next_port_check_time;  // Of SilenceMonitor.
+  WallTime next_port_check_time;         // Of SilenceMonitor.
+  std::uint32_t placed_incarnation = 0;  // Of its latest placed packet.
   bool has_sent_data = false;
   bool has_confirmed_close = false;  // It needs no further ACK.
   // Of the peer's data in the latest round of receive calls that had any.

@@ -16,6 +16,8 @@ class SpinPolicy {
   // A yield delays the reading of a datagram by about a microsecond, so a wait that is as short as
   // a local round trip has none.
   static constexpr std::chrono::microseconds kYieldDelay{15};
+  // A longer yield has run another thread, which may be the peer. The next one then has no delay.
+  static constexpr std::chrono::microseconds kMaxEmptyYieldTime{4};
 
   // A longer yield has lost a time slice to another thread, which a sleeping thread would have
   // preempted on its wake-up. Threads then sleep at once for kContentionTime.
@@ -42,9 +44,12 @@ class SpinPolicy {
   }
 
   // Follows a record_idle_poll that has returned true.
-  [[nodiscard]] bool should_yield(WallTime now) const { return now - *idle_start_ >= kYieldDelay; }
+  [[nodiscard]] bool should_yield(WallTime now) const {
+    return shares_processor_ || now - *idle_start_ >= kYieldDelay;
+  }
 
   void record_yield(WallTime start, WallTime end) {
+    shares_processor_ = end - start > kMaxEmptyYieldTime;
     if (end - start > kMaxYieldTime) {
       contention_end_ = end + kContentionTime;
     }
@@ -53,6 +58,7 @@ class SpinPolicy {
  private:
   std::optional<WallTime> idle_start_;
   int long_wait_count_ = kMaxLongWaitCount;
+  bool shares_processor_ = false;
   WallTime contention_end_ = WallTime::min();
 };
 

@@ -31,8 +31,9 @@ constexpr auto kMaxProgressGap = 2ms;
 // How often the progress thread checks that the application is still polling.
 constexpr auto kStandbyPeriod = 500us;
 
-// A post this soon after the previous call belongs to a stream of calls, and may be held.
-constexpr auto kMaxCallGap = 10us;
+// A post this soon after the previous call belongs to a stream of calls, and may be held. The
+// caller can copy 64 KiB in between.
+constexpr auto kMaxCallGap = 30us;
 
 // A held post waits for the progress thread if the calls end. Its standby has this period from a
 // hold until kHoldMemory after it.

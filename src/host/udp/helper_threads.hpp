@@ -8,19 +8,26 @@
 
 namespace spray::udp {
 
-// Shares the bursts of one batch between the calling thread and helper threads. The caller takes
-// whatever no helper has begun, so it never waits for a helper to wake up.
-class SendThreads {
+// Shares the bursts of one batch, or the planes of one round of receive calls, between the calling
+// thread and helper threads. The caller takes whatever no helper has begun, so it never waits for a
+// helper to wake up.
+class HelperThreads {
  public:
   using Task = std::function<void(std::uint32_t index)>;
   // Other work of the caller. It returns whether there was any.
   using SideTask = std::function<bool()>;
 
   // `thread_count` includes the caller. The helpers start in the first run_tasks.
-  explicit SendThreads(std::uint32_t thread_count) : thread_count_(thread_count) {}
-  SendThreads(const SendThreads&) = delete;
-  SendThreads& operator=(const SendThreads&) = delete;
-  ~SendThreads();
+  explicit HelperThreads(std::uint32_t thread_count) : thread_count_(thread_count) {}
+  HelperThreads(const HelperThreads&) = delete;
+  HelperThreads& operator=(const HelperThreads&) = delete;
+  ~HelperThreads();
+
+  [[nodiscard]] std::size_t get_thread_count() const { return thread_count_; }
+  // False in a side task, and without helpers.
+  [[nodiscard]] bool can_share_tasks() const { return thread_count_ > 1 && task_ == nullptr; }
+  // In a task: 0 for the caller, and from 1 for the helpers.
+  [[nodiscard]] static std::uint32_t get_thread_index();
 
   // Returns when `task`, which must not throw, has run for every index below `task_count`. If there
   // are helpers, the caller runs `side_task` after each of its tasks, and while it waits for
@@ -30,7 +37,7 @@ class SendThreads {
                  std::size_t max_helper_count = SIZE_MAX);
 
  private:
-  void run_helper();
+  void run_helper(std::size_t index);
   // Returns false if there is none.
   bool run_unclaimed_task();
 

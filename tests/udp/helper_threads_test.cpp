@@ -1,4 +1,4 @@
-#include "host/udp/send_threads.hpp"
+#include "host/udp/helper_threads.hpp"
 
 #include <gmock/gmock.h>
 
@@ -10,9 +10,9 @@
 namespace spray::test {
 namespace {
 
-TEST(SendThreadsTest, RunsEachTaskOnceBeforeReturning) {
+TEST(HelperThreadsTest, RunsEachTaskOnceBeforeReturning) {
   const Deadline deadline;
-  udp::SendThreads threads(4);
+  udp::HelperThreads threads(4);
   for (std::uint32_t round = 0; round < 2000; ++round) {
     const std::uint32_t task_count = 1 + round % 8;
     std::vector<int> run_counts(task_count);
@@ -21,15 +21,15 @@ TEST(SendThreadsTest, RunsEachTaskOnceBeforeReturning) {
   }
 }
 
-TEST(SendThreadsTest, RunsTasksConcurrently) {
+TEST(HelperThreadsTest, RunsTasksConcurrently) {
   const Deadline deadline;
-  udp::SendThreads threads(3);
+  udp::HelperThreads threads(3);
   std::latch started_tasks(3);
   threads.run_tasks(3, [&](std::uint32_t /*index*/) { started_tasks.arrive_and_wait(); });
   EXPECT_TRUE(started_tasks.try_wait());
 }
 
-TEST(SendThreadsTest, LargeWriteIsIntactWithAnyThreadCount) {
+TEST(HelperThreadsTest, LargeWriteIsIntactWithAnyThreadCount) {
   const std::vector source = generate_bytes(8 << 20, 1);
   for (const char* thread_count : {"1", "3", "8"}) {
     setenv("SPRAY_SEND_THREADS", thread_count, 1);

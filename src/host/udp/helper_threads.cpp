@@ -1,4 +1,4 @@
-#include "host/udp/send_threads.hpp"
+#include "host/udp/helper_threads.hpp"
 
 #include <exception>
 #include <system_error>
@@ -7,8 +7,15 @@
 #include "host/udp/spin_policy.hpp"
 
 namespace spray::udp {
+namespace {
 
-SendThreads::~SendThreads() {
+thread_local std::uint32_t current_thread_index = 0;
+
+}  // namespace
+
+std::uint32_t HelperThreads::get_thread_index() { return current_thread_index; }
+
+HelperThreads::~HelperThreads() {
   unclaimed_count_ = -1;
   unclaimed_count_.notify_all();
   for (std::thread& helper : helpers_) {
@@ -16,11 +23,12 @@ SendThreads::~SendThreads() {
   }
 }
 
-void SendThreads::run_tasks(std::uint32_t task_count, const Task& task, const SideTask& side_task,
-                            std::size_t max_helper_count) {
+void HelperThreads::run_tasks(std::uint32_t task_count, const Task& task, const SideTask& side_task,
+                              std::size_t max_helper_count) {
   try {
     while (helpers_.size() + 1 < thread_count_ && helpers_.size() < max_helper_count) {
-      helpers_.push_back(backend::start_library_thread("spray-send", [this] { run_helper(); }));
+      helpers_.push_back(backend::start_library_thread(
+          "spray-helper", [this, index = helpers_.size() + 1] { run_helper(index); }));
     }
   } catch (const std::system_error&) {
     thread_count_ = helpers_.size() + 1;  // The process has reached its limit of threads.
@@ -48,6 +56,7 @@ void SendThreads::run_tasks(std::uint32_t task_count, const Task& task, const Si
       std::this_thread::yield();
     }
   }
+  task_ = nullptr;
   if (failure) {
     std::rethrow_exception(failure);
   }
@@ -55,7 +64,8 @@ void SendThreads::run_tasks(std::uint32_t task_count, const Task& task, const Si
 
 // A wake-up takes half as long as a burst, so a helper polls through the short gaps of a
 // collective.
-void SendThreads::run_helper() {
+void HelperThreads::run_helper(std::size_t index) {
+  current_thread_index = static_cast<std::uint32_t>(index);
   SpinPolicy spin_policy;
   while (unclaimed_count_ >= 0) {
     const WallTime now = std::chrono::steady_clock::now();
@@ -72,7 +82,7 @@ void SendThreads::run_helper() {
   }
 }
 
-bool SendThreads::run_unclaimed_task() {
+bool HelperThreads::run_unclaimed_task() {
   for (int count = unclaimed_count_; count > 0;) {
     if (unclaimed_count_.compare_exchange_weak(count, count - 1)) {
       (*task_)(task_count_ - count);
