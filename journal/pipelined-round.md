@@ -137,3 +137,18 @@ Moving leaves within an epoch, between checkpoints, was not built. Among 32 mach
 1. The main job's time with default options, beside the earlier build on the same machines, since clusters differ by a factor of two.
 2. What a power loss at full traffic adds, when one machine's 16 leaves are a thirty-second of the work and 30 others wait at the barrier.
 3. With 31 links a message is small enough to be copied through a third owner. Do those copies help or harm on stalling machines?
+
+Those 32 machines were the worst so far: half of them lost 9 to 28% of their time, and a leaf took 11 ms of CPU time. The main job had simulated 5.0 of its 6.3 ms when a limit of 130 s ended it, and the earlier build was not run. A job of 1,024 hosts had one process's digest.
+
+| Epoch | ms a round | Mean owner | Slowest owner of each round | Predicted for the move |
+| --- | --: | --: | --: | --: |
+| 16 leaves each | 125 | 41 | 100 | |
+| After the first move, at 19 s | 79 to 112 | 37 | 66 to 93 | 77% |
+| After the second, at 76 s | 74 to 96 | 41 | 67 to 84 | 86% |
+
+The predictions held. Copies through a third owner made no measurable difference: 73.8 ms a round with them and 74.9 without.
+
+The run showed a wrong policy. The first move left the slowest machine without leaves, which made it a spare. That switched the logs off, so every move rolled back, and after a power loss one of those machines replayed the lost leaves for about 9 s.
+Such a machine is no longer a spare. The first move had also waited for a second checkpoint, to be sure of its cost; with logs it now comes at the first.
+
+4. With that policy, what do the main job and a power loss take, beside the earlier build's first 45 s on the same machines?

@@ -159,6 +159,19 @@ TEST_F(PlannerTest, AMoveShortensOnlyTheBusyShareOfARound) {
   }
 }
 
+TEST_F(PlannerTest, AMachineThatIsIdleOnlyBecauseItIsSlowReplaysNoOwner) {
+  for (std::uint64_t id = 1; id <= 4; ++id) {
+    add_worker(id);
+  }
+  membership.get_worker(2).measured_speed = 0.2;
+  const Plan plan = make_plan();
+  ASSERT_EQ(plan.routing.owner_count, 3);
+  EXPECT_FALSE(planner.has_replay_spare(plan));
+  EXPECT_TRUE(planner.can_log_leaves(plan));
+  add_worker(5);
+  EXPECT_TRUE(planner.has_replay_spare(make_plan()));
+}
+
 TEST(RoundTimeTest, TheExpectedMaximumExceedsTheGreatestMean) {
   EXPECT_DOUBLE_EQ(compute_expected_maximum({{{1.0, 0.0}, {3.0, 0.0}}}), 3.0);
   // That of 32 standard normal variables is 2.070.

@@ -25,7 +25,12 @@ constexpr std::uint32_t kMaxRebalanceBackoff = 255;
 // A move repeats the rounds that ran while its checkpoint was stored, and restores the leaves. It
 // waits until the imbalance has cost the epoch as much, because most slow machines recover.
 constexpr double kMoveCostInCheckpoints = 2.0;
-constexpr double kLoggedMoveCostInCheckpoints = 0.5;  // Only the moved leaves repeat those rounds.
+
+// With the leaves' logs only the moved leaves repeat those rounds, which takes about 1.5 s. A
+// machine stays slow for tens of seconds, so such a move need not wait.
+constexpr double kLoggedRebalanceThreshold = 0.9;
+constexpr std::uint32_t kMaxLoggedRebalanceBackoff = 3;
+constexpr double kMaxMeasurementAgeSeconds = 60.0;
 
 // Both ends of a failed link, and its neighbors, report within two keepalive intervals.
 constexpr int kLinkVerdictInKeepalives = 2;
@@ -97,7 +102,7 @@ void EpochDriver::keep_leaves(Plan& plan) const {
       plan.checkpoint.sequence != plan_.checkpoint.sequence ||
       plan_.injected_faults.size() != directory_.get_record().injected_faults.size() ||
       // A spare makes the next loss cheaper than this one.
-      (plan.members.size() > plan.routing.get_rank_count() && is_running_)) {
+      (planner_.has_replay_spare(plan) && is_running_)) {
     return;
   }
   std::vector<std::uint8_t> kept_leaves(plan.leaf_owners.size());
@@ -466,6 +471,14 @@ void EpochDriver::measure_speeds() {
     WorkerRecord& worker = membership_.get_worker(member.id);
     worker.description.steal_share = worker.progress.steal_share;
   }
+  // Nothing measures a machine without leaves again, so its benchmark and steal time return.
+  if (plan_.logs_leaves &&
+      get_owner_worker(0).progress.elapsed_seconds >= kMaxMeasurementAgeSeconds) {
+    for (std::uint32_t member = plan_.routing.owner_count; member < plan_.members.size();
+         ++member) {
+      replicas_.get_worker(member).measured_speed.reset();
+    }
+  }
 }
 
 // Just after a checkpoint, a change of roles loses the least work. The backoff bounds the cost of
@@ -484,14 +497,16 @@ bool EpochDriver::rebalance_leaves(double checkpoint_seconds, Clock::time_point 
   }
   const double ratio = planner_.estimate_round_ratio(plan_, *plan);
   const double lost_seconds = (1.0 - ratio) * get_owner_worker(0).progress.elapsed_seconds;
-  if (ratio > (is_backing_off ? kUrgentRebalanceThreshold : kRebalanceThreshold) ||
-      lost_seconds < (plan_.logs_leaves ? kLoggedMoveCostInCheckpoints : kMoveCostInCheckpoints) *
-                         checkpoint_seconds) {
+  const double threshold = plan_.logs_leaves ? kLoggedRebalanceThreshold : kRebalanceThreshold;
+  if (ratio > (is_backing_off ? kUrgentRebalanceThreshold : threshold) ||
+      (!plan_.logs_leaves && lost_seconds < kMoveCostInCheckpoints * checkpoint_seconds)) {
     return false;
   }
   log_event(fmt::format("changing roles: a round should need {:.0f}% of the time", 100 * ratio));
   checkpoints_until_rebalance_ = rebalance_backoff_;
-  rebalance_backoff_ = std::min(2 * rebalance_backoff_ + 1, kMaxRebalanceBackoff);
+  rebalance_backoff_ =
+      std::min(2 * rebalance_backoff_ + 1,
+               plan_.logs_leaves ? kMaxLoggedRebalanceBackoff : kMaxRebalanceBackoff);
   adopt_plan(std::move(*plan), now);
   return true;
 }

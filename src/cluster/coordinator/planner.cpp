@@ -200,6 +200,24 @@ bool Planner::can_continue_without(std::span<const std::uint64_t> worker_ids, co
          propose_plan_for(workers, {}, plan, now);
 }
 
+bool Planner::can_log_leaves(const Plan& plan) const {
+  return policy_.recovery_mode == RecoveryMode::kSurvivors ||
+         (policy_.has_memory_for_logs && !plan.has_one_machine());
+}
+
+bool Planner::has_replay_spare(const Plan& plan) const {
+  if (plan.members.size() == plan.routing.get_rank_count()) {
+    return false;
+  }
+  std::size_t thread_count = 0;
+  for (const WorkerRecord* worker : list_members(plan)) {
+    thread_count += worker->description.thread_count;
+  }
+  // Otherwise the member lacks leaves only because it is slow, and so would its replay be.
+  return !can_log_leaves(plan) || policy_.recovery_mode == RecoveryMode::kReplicas ||
+         count_reserved_spares(plan.members.size()) != 0 || thread_count > plan.leaf_owners.size();
+}
+
 Planner::Workers Planner::list_healthy_workers(Clock::time_point now) const {
   Workers workers = membership_.list_connected_workers();
   std::erase_if(workers, [now](const auto* worker) { return worker->quarantine_end > now; });

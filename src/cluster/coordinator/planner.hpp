@@ -75,6 +75,11 @@ class Planner {
   [[nodiscard]] bool can_continue_without(std::span<const std::uint64_t> worker_ids,
                                           const Plan& plan, Clock::time_point now) const;
 
+  // Whether the owners of `plan` may keep logs of their leaves.
+  [[nodiscard]] bool can_log_leaves(const Plan& plan) const;
+  // Whether a member without a rank, rather than the survivors, should replay a lost owner.
+  [[nodiscard]] bool has_replay_spare(const Plan& plan) const;
+
   // The expected time of the plan's slowest owner, in an arbitrary unit.
   [[nodiscard]] double estimate_makespan(const Plan& plan) const;
 

@@ -40,16 +40,14 @@ constexpr double kHandoverInCheckpoints = 3.0;
 
 void ReplicaSet::start_epoch() {
   const std::uint32_t rank_count = plan_.routing.get_rank_count();
-  const auto spare_count = static_cast<std::uint32_t>(plan_.members.size() - rank_count);
   const RecoveryMode mode = planner_.get_policy().recovery_mode;
   // Clients' commands arrive at no fixed round, so a replay could not repeat them.
   const bool can_replay =
       mode != RecoveryMode::kRollback && !plan_.serves_clients && plan_.routing.owner_count > 1;
   // A spare could not repeat the rounds of a catch-up.
-  plan_.recovers_locally = can_replay && spare_count != 0 && plan_.continued_epoch == 0;
-  plan_.logs_leaves = can_replay && !plan_.recovers_locally &&
-                      (mode == RecoveryMode::kSurvivors ||
-                       (planner_.get_policy().has_memory_for_logs && !plan_.has_one_machine()));
+  plan_.recovers_locally =
+      can_replay && planner_.has_replay_spare(plan_) && plan_.continued_epoch == 0;
+  plan_.logs_leaves = can_replay && !plan_.recovers_locally && planner_.can_log_leaves(plan_);
   runs_live_replicas_ = plan_.recovers_locally && mode == RecoveryMode::kReplicas;
 
   member_indices_.clear();
