@@ -33,7 +33,17 @@ An all-reduce as a graph has the same writes.csv as the built-in pattern. Writes
 | ... and no divisions for one channel or one member a host, with the executor's lists shared by the leaf | 1.07 |
 
 Before the cursor, CPU time on 128 hosts was 1.13 times the pattern's in a profile of 1 MiB.
-@SPEED@
+
+| CPU time over the pattern's: release build without a profile, one thread, both run at once on a loaded machine | Pairs | Ratio of the sums | Single pairs |
+| --- | --- | --- | --- |
+| 128 hosts, 1 MiB | 30 | 1.16 | 0.73 to 1.85 |
+| 128 hosts, 16 MiB | 6 | 1.05 | 0.91 to 1.20 |
+| 64 hosts, 128 MiB | 3 | 0.90 | 0.87 to 0.93 |
+
+Five earlier pairs of the first case, run in turns, had a ratio of medians of 1.37. What remains there is cache misses on a rank's table of running nodes.
+
+One layer of Alibaba's MoE workload on 130,944 GPUs has 6.2 million nodes, 2.1 million writes and 15.8 billion data packets. It took 1,085 s on one worker with 3 threads and three checkpoints,
+and 4.6 GiB against an estimate of 6.2. Its slowdown is 1.000.
 
 ## The ideal time
 
@@ -41,10 +51,10 @@ List scheduling is not monotonic: a faster write can make a stream start a long 
 
 | Slowdown on an idle fabric | STAGE's FSDP | STAGE's MoE |
 | --- | --- | --- |
-| Edges, ports, and each stream's total work | 1.344 | 1.24 |
-| ... and the certain order: a lower node whose predecessors are all ancestors of a higher one runs first | 1.287 | 1.010 |
+| Edges, ports, and each stream's total work | 1.028 | 1.230 |
+| ... and the certain order: a lower node whose predecessors are all ancestors of a higher one runs first | 1.002 | 1.047 |
 
-We expected the FSDP trace to reach 1.0 too. Its remainder was such an anomaly: an all-reduce waited for a node of 1.3 us that was ready early, but had the highest index, and so ran only after the whole backward pass.
+With the importer's first order of collectives, the FSDP trace stayed at 1.287, where we had expected 1.0. That was such an anomaly: an all-reduce waited for a node of 1.3 us that was ready early, but had the highest index, and so ran only after the whole backward pass.
 With one all-gather a little later the stream would have been idle, and the iteration shorter. The critical path showed 0.1% of queueing.
 
 ## Crashes
@@ -64,7 +74,7 @@ its own at once and the others a round trip late. Any activator can be the k-th,
 
 ## What the fuzzer found
 
-Its checker compares every node's times with its program and its writes' records, and the critical path with the step. 11,000 seeds found no defect in the executor.
+Its checker compares every node's times with its program and its writes' records, and the critical path with the step. 11,200 seeds found no defect in the executor.
 One of the first 100 differed from the oracle by two probes. The oracle still signalled a NIC whose only deadline was a health scan, which the engine had stopped doing; a long compute node exposed that.
 
 ## The critical path
