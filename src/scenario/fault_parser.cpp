@@ -205,6 +205,12 @@ void FaultParser::add_process(const ValueReader& value) {
   const auto [low, high] = table.require_value("repair_time").read_bounds();
   DurationRange repair_time{.min = low.read_duration(kMinDuration, kMaxRunTime)};
   repair_time.max = high.read_duration(repair_time.min, kMaxRunTime);
+  if (!streamed_duration_ && !table.find_value("until") &&
+      std::ranges::count(scenario_->traffic, TrafficPattern::kGraph, &TrafficBlock::pattern) != 0) {
+    table.throw_error("per_hour",
+                      R"(requires "until" with a graph, whose duration is unknown before the run; )"
+                      "set it to a time after the job's end");
+  }
   const JobConfig& job = scenario_->job;
   Picoseconds end_time =
       streamed_duration_.value_or(job.start_time + job.step_count * job.get_min_step_interval());

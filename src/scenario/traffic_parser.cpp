@@ -374,8 +374,9 @@ void check_dependencies(std::span<const TableReader> tables, std::span<const Tra
     }
     if (delay > kMaxRunTime) {
       tables[index].throw_error(
-          "after", fmt::format("the delays of this dependency chain exceed the limit of {}",
-                               format_duration(kMaxRunTime)));
+          blocks[index].pattern == kGraph ? "iterations" : "after",
+          fmt::format("the delays of this dependency chain exceed the limit of {}",
+                      format_duration(kMaxRunTime)));
     }
     if (const Picoseconds offset = blocks[index].start + delay;
         offset > kMaxTotalPostDelay / step_count) {

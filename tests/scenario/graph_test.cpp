@@ -240,6 +240,15 @@ TEST(GraphBlockTest, RefusesKeysThatTheGraphCannotHonor) {
               HasSubstr("exceed the limit of"));
 }
 
+TEST(GraphBlockTest, AFaultProcessRequiresItsEndTime) {
+  const std::string process =
+      R"(fault_process=[{target = "nic", kind = "down", per_hour = 3600, repair_time = "1ms")";
+
+  EXPECT_THAT(test::capture_input_error([&] { load_graph({process + "}]"}); }),
+              HasSubstr(R"(requires "until" with a graph)"));
+  EXPECT_GT(load_graph({process + R"(, until = "10s"}])"}).faults.size(), 10U);
+}
+
 TEST(GraphBlockTest, ABuiltInTreeHasOneCommunicatorForEachRailOfEachGroup) {
   const Scenario scenario = test::parse_with_overrides(
       {"traffic.pattern=all-reduce", "traffic.algorithm=tree", "traffic.hosts=1-7",
