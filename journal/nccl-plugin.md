@@ -11,8 +11,16 @@ The provider's channels used libfabric's completion entries and flags. They now 
 an entry when it is read. Its 148 tests passed unchanged, except that those of the parts now name the new types. The failure policy `exit` stayed in the
 provider, as a callback. `GroupEndpoint` adds what NCCL and c10d share: a lock, requests, and failure of the whole group.
 
-The price is the rendezvous. NCCL posts its receives early, so the prototype needed one grant and one write for a message. A message above 128 KiB now takes an
-announcement, a grant, the payload and a receipt. NCCL has up to eight outstanding on each channel, which should hide that. It is not measured.
+NCCL posts its receives early, so the prototype needed one grant and one write for a message, where a rendezvous takes an announcement, a grant, the payload and a receipt.
+A test program kept NCCL's numbers of messages outstanding, on two channels in each direction; loopback, 1,392 bytes in a packet, at a load of 45. Ranges of four alternating runs, in GB/s each way:
+
+| Design | 64 B, us | 32 KiB, LL | 128 KiB | 600 KiB, LL128 | 1 MiB |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| The prototype | 73-97 | 0.46-0.62 | 0.80-1.13 | 0.74-0.92 | 1.01-1.39 |
+| Shared messaging, eager up to 128 KiB | 40-47 | 0.43-0.49 | 0.39-0.76 | 0.79-0.94 | 1.14-1.30 |
+| Eager up to 64 KiB (chosen) | 37-59 | 0.48-0.53 | 1.05-1.19 | 0.87-0.98 | 1.10-1.54 |
+
+The rendezvous, which I expected to be the cost, is hidden. The cost was the eager path's two copies at 128 KiB, the size of NCCL's all-to-all messages.
 
 ## Abort without cancellation
 

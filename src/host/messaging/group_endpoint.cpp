@@ -8,6 +8,10 @@ namespace {
 // A peer that the report does not reach finds the ports closed, some seconds later.
 constexpr std::chrono::seconds kFailureReportTimeout{1};
 
+// Collectives keep several messages outstanding, which hides a rendezvous but not the two copies of
+// an eager message. See journal/nccl-plugin.md.
+constexpr std::size_t kMaxEagerSize = 64 << 10;
+
 std::string describe_error(const Completion& completion, const Request& request) {
   const std::string cause =
       completion.error == CompletionError::kTruncated
@@ -58,7 +62,9 @@ bool GroupEndpoint::post_send(const Name& destination, std::uint64_t tag,
                        .kind = OperationKind::kSend,
                        .is_tagged = true,
                        .tag = tag,
-                       .remote_data = remote_data};
+                       .remote_data = remote_data,
+                       .level = buffer.size() > kMaxEagerSize ? CompletionLevel::kMatch
+                                                              : CompletionLevel::kTransmit};
   request.is_done = false;
   request.size = buffer.size();
   bool is_accepted = false;
