@@ -102,3 +102,29 @@ finished with the files of an undisturbed one. So did four more on 29 to 120 wor
 
 With `--use-all-workers`, 1,000 such processes on a fabric of 1,024 leaves (4,096 NICs, 1 million data packets) all owned
 leaves, and gave one process's digest and CSV files. Without it, 999 did.
+
+## Release 0.3.0
+
+`spray run scenarios/meridian.toml --listen ... --expect-workers N` with default options and the `make pgo` build of 0.3.0 before its fixes to the transport and to recovery, on one-core,
+4 GiB virtual machines (AMD EPYC); one of them only coordinates. They share hosts, their network is tunnelled through the same core,
+and their speeds differ by up to 2x. Times run from the last join to the last output file. Every run gave the CSV files and summary.json
+of the same executable on one machine.
+
+| Case | Wall time | ms a round, of 1,584 |
+| --- | --- | --- |
+| 1,000 machines, three runs | 84, 73 and 75 s | 43, 37 and 40 |
+| 1,000 machines, and an owner loses its power at full traffic, one run | 74 s, with a stall of 2.2 s | 39 |
+| 512 machines, three runs | 99, 98 and 98 s | 57 each |
+
+On 1,000 machines, 512 are owners, 378 relays and 109 spares. A sweep ran on 257 other machines during the runs on 512.
+The stall is the logged duration of the replay, here of 154 rounds; checkpoints are 170 to 250 rounds apart.
+
+On 256 machines, one run of 0.3.0 without link-time optimization took 169 s through a power loss, a pause and a partition. They stalled it for 1.6, 3.4 and 3.1 s, and the files were one machine's.
+
+| Part of a run on 1,000 machines | Cost |
+| --- | --- |
+| The rounds | 58 to 68 s. The mean owner computes for 17% of it, spends 8% on the network and waits for 75%. |
+| A checkpoint, every 8 s | A pause of 0.02 to 0.05 s; both copies are on disk within 1.6 s |
+| Before the first round, and from the last one until the results have arrived | 4 to 7 s |
+| The rows and the summary, on the coordinator | 7 to 10 s |
+| The largest owner | 295 MiB |

@@ -152,3 +152,19 @@ The run showed a wrong policy. The first move left the slowest machine without l
 Such a machine is no longer a spare. The first move had also waited for a second checkpoint, to be sure of its cost; with logs it now comes at the first.
 
 4. With that policy, what do the main job and a power loss take, beside the earlier build's first 45 s on the same machines?
+
+A fourth cluster had older processors, some without AVX-512: the mean owner was busy for 35 to 40 ms of a round, against 23 on the one that took 91 s. Release builds, one run each; all four clusters together used 43.5 core-hours.
+
+| | Before (913d3ada) | After (02504c5d) |
+| --- | --- | --- |
+| Simulated after 41 s | 1,756 us | 1,820 us, with two moves |
+| Between checkpoints and moves | 70 to 90 ms a round | 55 to 75 |
+| A checkpoint is on disk after | 7.7 and 8.9 s | 2.0 to 3.3 s, once 5.0 |
+| A power loss, 12 s after the last checkpoint's state | Not run; 17 s earlier | A stall of 4.7 s. The move back to the restarted machine took 1.4 s more |
+| From the last result to the last file | Not run; 7.4 s earlier | 4.0 s |
+| The whole job | Not run | 134 s |
+
+So the gain on the same machines is small, and the target of 35 s is far. The five stalls cost 11 s, and it is not shown that the four moves repaid their part here. In the last epoch the owners of 24 leaves were busy for 75 to 83% of a round, while three machines with 8 had
+recovered: the steal time had moved on, and the backoff delayed the next move.
+
+With two leaves a thread, the only steps are 8, 16 and 24 leaves, so relieving one machine costs another 50%. Try next: leaves of half the size, which also halves a replay's round; and a codec that is not a fifth of the busy time.
