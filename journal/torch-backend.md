@@ -19,6 +19,9 @@ computation. Lanes are independent, which gives the pipeline, and later gave the
 | Rendezvous | A random prefix, by challenge and response | The store keeps the names of a destroyed group. A counter for each rank would differ after a rank died before its first use |
 | Mismatched calls | A hash of the arguments in each message | Equal sizes of different types would otherwise give a wrong sum |
 
+Two tests failed now and then, both for the error's text. A mismatch could surface as a truncated message, which did not say so. And a worker's error failed the peers, whose failure
+reached the first thread before that error did, so no rank named the cause. A group now prefers any error of its own to a peer's failure: 600 repeats pass, where the first test had failed 188.
+
 ## One endpoint was as slow as Gloo
 
 With one endpoint the all-reduce took 108 ms against Gloo's 123. The profile was flat: kernel copies 10%, checksums 8%, the sum 5%. All of the receiving, the acknowledgements and the

@@ -261,7 +261,8 @@ TEST(GroupTest, ReceiveFromAnyRankDelaysNoCollective) {
   });
 }
 
-// Rank 1's first part has the size of the others', so only the signature differs.
+// Either rank 1 gets a message beyond its buffer, or rank 0 one of the right size with another
+// signature.
 TEST(GroupTest, OtherArgumentsOnOneRankFailEveryRank) {
   std::atomic<int> detection_count = 0;
   run_ranks(4, [&](Group& group, Membership member) {

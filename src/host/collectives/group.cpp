@@ -21,6 +21,21 @@ std::exception_ptr make_job_error(const Job& job, const std::string& cause) {
       messaging::GroupError(fmt::format("spray: {} has failed: {}", job.name, cause)));
 }
 
+// An error on one thread fails the peers, whose failure can reach another thread first.
+std::string select_cause(std::span<const std::exception_ptr> errors) {
+  std::optional<std::string> peer_failure;
+  for (const std::exception_ptr& pointer : errors) {
+    try {
+      std::rethrow_exception(pointer);
+    } catch (const messaging::PeerError& error) {
+      peer_failure = peer_failure.value_or(error.what());
+    } catch (const std::exception& error) {
+      return error.what();
+    }
+  }
+  return peer_failure.value();
+}
+
 }  // namespace
 
 Group::Group(int rank, std::size_t thread_count, const messaging::EndpointSettings& settings,
@@ -63,25 +78,29 @@ void Group::abort_group(const std::string& cause) {
 }
 
 void Group::run_thread() {
-  std::string cause;
+  std::vector<std::exception_ptr> errors;
   try {
-    cause = run_jobs();
-  } catch (const std::exception& error) {
-    cause = error.what();
+    run_jobs();
+  } catch (const std::exception&) {
+    errors.push_back(std::current_exception());
   }
   std::ranges::for_each(workers_, &LaneWorker::request_abort);
-  peers_.endpoint.fail_group(cause);
-  workers_.clear();
-  fail_jobs(cause);
+  peers_.endpoint.fail_group({});
+  for (LaneWorker& worker : workers_) {
+    if (std::exception_ptr error = worker.join_thread()) {
+      errors.push_back(std::move(error));
+    }
+  }
+  fail_jobs(select_cause(errors));
 }
 
-std::string Group::run_jobs() {
+void Group::run_jobs() {
   for (PollPacer pacer;;) {
     std::unique_lock lock(mutex_);
     state_change_.wait(lock,
                        [this] { return has_job() || !submitted_jobs_.empty() || abort_cause_; });
     if (abort_cause_) {
-      return *abort_cause_;
+      throw messaging::GroupError(*abort_cause_);
     }
     bool has_advanced = !submitted_jobs_.empty();
     for (Job& job : submitted_jobs_) {

@@ -59,8 +59,8 @@ class Group {
   };
 
   void run_thread();
-  // Returns the cause of the abort.
-  std::string run_jobs();
+  // Throws at an error or an abort.
+  [[noreturn]] void run_jobs();
   // These return whether a step has ended.
   bool advance_jobs();
   bool advance_job(RunningJob& running);

@@ -11,9 +11,12 @@ LaneWorker::LaneWorker(int rank, Share share, const messaging::EndpointSettings&
       share_(share),
       thread_(backend::start_library_thread("spray-lanes", [this] { run_thread(); })) {}
 
-LaneWorker::~LaneWorker() {
+std::exception_ptr LaneWorker::join_thread() {
   request_abort();
-  thread_.join();
+  if (thread_.joinable()) {
+    thread_.join();
+  }
+  return error_;
 }
 
 void LaneWorker::start_collective(const Schedule& schedule, std::uint64_t first_tag) {

@@ -15,8 +15,7 @@ class LaneWorker {
              const NameExchange& exchange_names);
   LaneWorker(const LaneWorker&) = delete;
   LaneWorker& operator=(const LaneWorker&) = delete;
-  // Returns when the endpoint is closed.
-  ~LaneWorker();
+  ~LaneWorker() { join_thread(); }
 
   // Requires is_finished. It has no effect if the share of `schedule` is empty.
   void start_collective(const Schedule& schedule, std::uint64_t first_tag);
@@ -26,6 +25,9 @@ class LaneWorker {
 
   // Makes the thread fail the endpoint's group, and does not wait for that.
   void request_abort();
+
+  // Aborts, and returns when the endpoint is closed. The result is the thread's error, or null.
+  std::exception_ptr join_thread();
 
  private:
   void run_thread();

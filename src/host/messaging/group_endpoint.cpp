@@ -12,14 +12,16 @@ constexpr std::chrono::seconds kFailureReportTimeout{1};
 // an eager message. See journal/nccl-plugin.md.
 constexpr std::size_t kMaxEagerSize = 64 << 10;
 
-std::string describe_error(const Completion& completion, const Request& request) {
-  const std::string cause =
-      completion.error == CompletionError::kTruncated
-          ? fmt::format("a message of {} bytes exceeds its receive buffer of {} bytes",
-                        completion.size + completion.truncated_size, completion.size)
-          : describe_peer_failure(completion.status);
-  return request.peer_rank < 0 ? cause
-                               : fmt::format("{}; the peer is rank {}", cause, request.peer_rank);
+std::exception_ptr make_error(const Completion& completion, const Request& request) {
+  const std::string peer =
+      request.peer_rank < 0 ? "" : fmt::format("; the peer is rank {}", request.peer_rank);
+  if (completion.error != CompletionError::kTruncated) {
+    return std::make_exception_ptr(PeerError(describe_peer_failure(completion.status) + peer));
+  }
+  return std::make_exception_ptr(GroupError(
+      fmt::format("a message of {} bytes exceeds its receive buffer of {} bytes, so its sender has "
+                  "called another collective or passed another size{}",
+                  completion.size + completion.truncated_size, completion.size, peer)));
 }
 
 }  // namespace
@@ -34,7 +36,7 @@ GroupEndpoint::GroupEndpoint(EndpointSettings settings) {
 GroupEndpoint::~GroupEndpoint() {
   const std::lock_guard lock(mutex_);
   if (messenger_ && request_count_ != 0) {
-    close_after_failure({});
+    close_after_failure(nullptr);
   }
   messenger_.reset();
 }
@@ -47,11 +49,13 @@ void GroupEndpoint::use_messenger(Function function) {
       function(*messenger_);
       finish_requests();
       return;
+    } catch (const GroupError&) {
+      close_after_failure(std::current_exception());
     } catch (const std::exception& error) {
-      close_after_failure(error.what());
+      close_after_failure(std::make_exception_ptr(GroupError(error.what())));
     }
   }
-  throw GroupError(failure_cause_);
+  std::rethrow_exception(failure_);
 }
 
 bool GroupEndpoint::post_send(const Name& destination, std::uint64_t tag,
@@ -115,18 +119,20 @@ void GroupEndpoint::make_progress(std::chrono::nanoseconds timeout) {
 void GroupEndpoint::fail_group(const std::string& cause) {
   const std::lock_guard lock(mutex_);
   if (messenger_) {
-    close_after_failure(cause);
+    close_after_failure(std::make_exception_ptr(GroupError(cause)));
   }
 }
 
 void GroupEndpoint::finish_requests() {
-  std::optional<std::string> failure;
+  std::exception_ptr failure;
   for (; !completions_.empty(); completions_.pop_front()) {
     const Completion& completion = completions_.front();
     Request& request = *static_cast<Request*>(completion.context);
     --request_count_;
     if (completion.error != CompletionError::kNone) {
-      failure = failure.value_or(describe_error(completion, request));
+      if (!failure || completion.error == CompletionError::kTruncated) {
+        failure = make_error(completion, request);
+      }
       continue;
     }
     if (completion.kind == OperationKind::kReceive) {
@@ -136,15 +142,15 @@ void GroupEndpoint::finish_requests() {
     request.is_done = true;
   }
   if (failure) {
-    throw GroupError(*failure);
+    std::rethrow_exception(failure);
   }
 }
 
-void GroupEndpoint::close_after_failure(const std::string& cause) {
+void GroupEndpoint::close_after_failure(std::exception_ptr failure) {
   messenger_->abort_channels(kFailureReportTimeout);
   messenger_.reset();
   has_failed_ = true;
-  failure_cause_ = cause;
+  failure_ = std::move(failure);
 }
 
 bool GroupEndpoint::make_background_progress() {

@@ -9,6 +9,17 @@
 
 namespace spray::messaging {
 
+class GroupError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// A peer has failed, which may be the effect of an error elsewhere.
+class PeerError : public GroupError {
+ public:
+  using GroupError::GroupError;
+};
+
 // A send or a receive. It and its buffer must stay valid until `is_done` or the group's failure.
 struct Request {
   std::atomic<bool> is_done = false;  // Only a success sets it.
@@ -56,23 +67,18 @@ class GroupEndpoint {
   template <typename Function>
   void use_messenger(Function function);
   void finish_requests();
-  void close_after_failure(const std::string& cause);
+  void close_after_failure(std::exception_ptr failure);
   bool make_background_progress();
 
-  std::mutex mutex_;  // Guards the members up to `failure_cause_`.
+  std::mutex mutex_;  // Guards the members up to `failure_`.
   CompletionList completions_;
   std::optional<Messenger> messenger_;  // Absent after a failure.
   std::size_t request_count_ = 0;
   bool has_refused_send_ = false;
-  std::string failure_cause_;
+  std::exception_ptr failure_;
   std::atomic<bool> has_failed_ = false;
   Name name_;
   ProgressThread progress_thread_{[this] { return make_background_progress(); }, false};
-};
-
-class GroupError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
 };
 
 }  // namespace spray::messaging
