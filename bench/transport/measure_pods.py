@@ -13,6 +13,7 @@ RING = '{pattern="ring", size="32MiB", placement="random"}'
 # The title, the cores for each spine (4 do not oversubscribe it), the traffic and the faults.
 JOBS = (
     ("All-reduce of 64 MiB in host order, 4:1", 1, '{pattern="all-reduce", size="64MiB"}', ""),
+    ("The same in random order", 1, '{pattern="all-reduce", size="64MiB", placement="random"}', ""),
     ("Random ring of 32 MiB, 1:1", 4, RING, ""),
     ("The same with a dead core", 4, RING, '{target="core", kind="down", at="50us", silent=true}'),
     ("Random ring of 32 MiB, 4:1", 1, RING, ""),

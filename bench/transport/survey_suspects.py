@@ -99,6 +99,10 @@ def score_rows(
             continue
         is_partial = any(is_inside(component, fault, scenario["fabric"]) for fault in components)
         grade = "right" if component in components else "partial" if is_partial else "healthy"
+        if grade == "right" and row["target"] in ("core", "core-link"):
+            cores = {str(fault["core"]) for fault, other in zip(faults, components, strict=True) if other == component}
+            counts.update(core_rows=1, named_cores=row["core"] in cores)
+            grade = grade if row["core"] in {"", *cores} else "healthy"
         counts.update(["confirmed_rows", grade])
         if grade != "right":
             errors.append(f"{grade.upper()} {row['symptom']} {format_component(component)}")
@@ -161,6 +165,7 @@ def print_outcomes(outcomes: list[Outcome]) -> None:
     print("kind          faults confirmed listed")
     for kind in SYMPTOMS:
         print(f"{kind:12} {format_recall(counts, f'kind {kind}')}")
+    print(f"{counts['named_cores']} of {counts['core_rows']} confirmed cores and core links name their core")
     print(f"{counts['healthy_runs']} healthy runs have {counts['healthy_run_rows']} rows")
 
 

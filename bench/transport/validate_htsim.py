@@ -30,6 +30,13 @@ EXPERIMENTS = (
 OUTPUT_NAMES = ("validate_uec_sender.out", "validate_load_balancing_snd.out")
 SEEDS = (1, 2, 3)
 
+# Figure 4 of the REPS paper (arXiv 2407.21625): four flows leave one leaf of a fat tree, and one of
+# its four uplinks runs at half rate. The balancer, and its published time in microseconds.
+SLOW_UPLINK_TIMES = (("reps", 799.0), ("oblivious", 1400.0))
+SLOW_UPLINK_TABLES = """fault = [{target="fabric-link", plane=0, leaf=0, spine=0, kind="degrade", rate="200Gbps"}]
+"""
+SLOW_UPLINK_OPTIONS = ("--set=fabric.link_rate=400Gbps", "--set=fabric.port_buffer=416000")
+
 
 def format_scenario(matrix: Path, path_selection: str) -> str:
     """uet-htsim's defaults: a k-ary fat tree, and queues of one bandwidth-delay product."""
@@ -56,6 +63,22 @@ file = "{matrix}"
 """
 
 
+def format_row(
+    program: str, title: str, text: str, expected_time: float, expected_count: str, *options: str
+) -> str:
+    times, counts = [], []
+    for seed in SEEDS:
+        with tempfile.TemporaryDirectory() as directory:
+            summary = survey.run_scenario(program, text, Path(directory), f"--seed={seed}", *options)
+        times.append(summary["traffic"][0]["writes"]["completion_ns"]["max"] / 1000)
+        counts.append(summary["packets"]["retransmitted"])
+    difference = max((time / expected_time - 1 for time in times), key=abs)
+    return (
+        f"| {title.rstrip('.')} | {expected_time:,.1f} | {min(times):,.1f} to {max(times):,.1f} "
+        f"| {difference:+.1%} | {expected_count} | {min(counts):,} to {max(counts):,} |"
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("checkout", type=Path)
@@ -71,17 +94,15 @@ def main() -> None:
         if match is None:
             raise SystemExit(f"{root} has no result of the experiment {title!r}")
         text = format_scenario(root / match[1], path_selection)
-        times, counts = [], []
-        for seed in SEEDS:
-            with tempfile.TemporaryDirectory() as directory:
-                summary = survey.run_scenario(options.program, text, Path(directory), f"--seed={seed}")
-            times.append(summary["traffic"][0]["writes"]["completion_ns"]["max"] / 1000)
-            counts.append(summary["packets"]["retransmitted"])
-        difference = max((time / float(match[2]) - 1 for time in times), key=abs)
-        print(
-            f"| {title.rstrip('.')} | {float(match[2]):,.1f} | {min(times):,.1f} to {max(times):,.1f}",
-            f"| {difference:+.1%} | {int(match[3]):,} | {min(counts):,} to {max(counts):,} |",
-        )
+        print(format_row(options.program, title, text, float(match[2]), f"{int(match[3]):,}"))
+    with tempfile.TemporaryDirectory() as directory:
+        matrix = Path(directory, "slow-uplink.cm")
+        flows = [f"{node}->{node + 64} id {node + 1} start 0 size {32 << 20}\n" for node in range(4)]
+        matrix.write_text("Nodes 128\nConnections 4\n" + "".join(flows))
+        for path_selection, time in SLOW_UPLINK_TIMES:
+            text = SLOW_UPLINK_TABLES + format_scenario(matrix, path_selection)
+            title = f"REPS figure 4, {path_selection}"
+            print(format_row(options.program, title, text, time, "", *SLOW_UPLINK_OPTIONS))
 
 
 if __name__ == "__main__":

@@ -50,7 +50,7 @@ std::string format_suspects_csv(const FabricConfig& fabric, std::span<const Susp
   std::string text =
       "target,plane,leaf,spine,nic,symptom,first_seen_ns,data_packets,lost_packets,loss_rate,"
       "late_packets,excess_delay_ns,port_events,observers,group,candidates,host,status";
-  text += fabric.has_pods() ? ",pod\n" : "\n";
+  text += fabric.has_pods() ? ",pod,core\n" : "\n";
   for (std::size_t group = 0; group < suspects.size(); ++group) {
     const Suspect& suspect = suspects[group];
     for (const Component& component : suspect.candidates) {
@@ -67,7 +67,9 @@ std::string format_suspects_csv(const FabricConfig& fabric, std::span<const Susp
           suspect.late_packets > 0 ? fmt::format("{:.0f}", suspect.excess_delay_ns) : "",
           suspect.port_events, suspect.observer_count, group, suspect.candidates.size(),
           format_coordinate(component.host), get_status_name(suspect));
-      text += fabric.has_pods() ? "," + format_coordinate(component.pod) + "\n" : "\n";
+      text += fabric.has_pods() ? fmt::format(",{},{}\n", format_coordinate(component.pod),
+                                              format_coordinate(component.core))
+                                : "\n";
     }
   }
   return text;

@@ -149,6 +149,17 @@ class CauseFinder {
       add_resource(ResourceKind::kLeafUplinks, record_.source);
       add_resource(ResourceKind::kLeafDownlinks, record_.destination);
     }
+    // Only the step's bound covers the core links, since their load is that of a whole pod.
+    const StepResult& step = summary_->results.steps.at(record_.step);
+    const bool is_up = step.ideal.kind == ResourceKind::kPodUplinks;
+    if (distance_ == Distance::kFabric &&
+        (is_up || step.ideal.kind == ResourceKind::kPodDownlinks) &&
+        step.ideal.index == (is_up ? record_.source : record_.destination) /
+                                summary_->topology.get_pod_nic_count() &&
+        explains_time(step.ideal.duration, record_.completion_time - step.start_time,
+                      kSharedLoadShare)) {
+      return step.ideal;
+    }
     return longest;
   }
 
@@ -160,7 +171,8 @@ class CauseFinder {
     if (bound.kind != ResourceKind::kNicOutbound && write_.receiver_trimmed_packets != 0) {
       text += describe_trims();
     }
-    return {kCategories.at(static_cast<std::size_t>(bound.kind)),
+    const auto kind = static_cast<std::size_t>(bound.kind);
+    return {kind < kCategories.size() ? kCategories.at(kind) : "busy cores",
             text + (write_.losses.lost_packets != 0 ? describe_losses()
                                                     : describe_faults(/*is_ports_only=*/true))};
   }

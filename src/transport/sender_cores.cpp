@@ -39,8 +39,13 @@ Route Sender::select_core_route(NicContext& nic, const PathHealth& health,
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
   const bool is_paced = profile.paces_cores && core_pacer_.is_limiting(connection_index);
+  // NICs that step through the spines together would overflow each of them in turn, and always lose
+  // the same NICs' packets. That of a trimmed packet therefore moves its NIC to a random phase.
+  const bool is_trimmed = request.spines == nullptr && request.lost_spine == kNoIndex;
   const std::uint64_t stripe_count =
-      is_paced ? core_pacer_.take_stripe_number(connection_index) : 0;
+      is_paced ? core_pacer_.advance_stripe_number(connection_index,
+                                                   is_trimmed ? 1U + nic.draw_label() : 1)
+               : 0;
   if (is_paced && !profile.paces_uplinks) {
     request.is_core_paced = true;
     request.paced_stripe_count = stripe_count;
@@ -53,7 +58,8 @@ Route Sender::select_core_route(NicContext& nic, const PathHealth& health,
   // A paced NIC steps through all pairs of a spine and a core. Otherwise the leaves of a pod take
   // different cores in each slot, so that their uplinks do not merge at a spine.
   const std::uint64_t position =
-      is_paced ? stripe_count / profile.label_count + route.label
+      is_paced ? stripe_count / profile.label_count + route.label + nic.location.leaf +
+                     (mix_bits(nic.location.port) >> 32)
                : nic.location.leaf +
                      (mix_bits(static_cast<std::uint64_t>(request.now / profile.slot_time)) >> 32);
   const auto try_core = [&](std::uint64_t core) {

@@ -67,6 +67,7 @@ class PodTransportTest(CliTestCase):
             with self.subTest(assignments=assignments):
                 summary = self.run_job(RING, *assignments)
                 self.assertEqual(summary["steps"][0]["bottleneck"]["resource"][:3], "pod")
+                self.assertIn("busy cores", self.read_file("last/report.html"))
                 self.assertLess(get_slowdown(summary), 1.10)
                 self.assertLess(get_retransmitted_share(summary), 0.01)
 
@@ -78,6 +79,15 @@ class PodTransportTest(CliTestCase):
         self.write_list([(2, 21)], 256 << 20)
         summary = self.run_job(LIST + make_fault("host", "crash", host=0))
         self.assertLess(get_slowdown(summary), 1.10)
+
+    def test_flow_with_a_tiny_first_share_does_not_stall(self) -> None:
+        # Posts that are spread over time make the weights grow between a report and its reply.
+        summary = self.run_job(
+            '[[traffic]]\npattern = "all-to-all"\nsize = 39370\n',
+            *("fabric.hosts=128", "fabric.nics_per_leaf=8", "fabric.planes=2", "fabric.pods=4"),
+            *("fabric.core_link_delay=1us", "hardware.preset=typical", "seed=27"),
+        )
+        self.assertLess(get_slowdown(summary), 1.3)
 
     def test_source_pods_share_the_links_into_one_pod(self) -> None:
         self.write_list([(source, source % 8) for source in range(8, 32)], 16 << 20)

@@ -98,6 +98,7 @@ probability = 0.2
 plane = 0
 pod = 2
 spine = 1
+core = 1
 [[fault]]
 target = "spine"
 kind = "down"
@@ -107,8 +108,8 @@ pod = 1
 spine = 3
 """
         self.run_job(FABRIC + ALL_TO_ALL + faults)
-        keys = "target", "plane", "pod", "spine", "status"
+        keys = "target", "plane", "pod", "spine", "core", "status"
         self.assertCountEqual(
             [tuple(row[key] for key in keys) for row in self.read_rows("last/suspects.csv")],
-            [("core-link", "0", "2", "1", "confirmed"), ("spine", "1", "1", "3", "confirmed")],
+            [("core-link", "0", "2", "1", "1", "confirmed"), ("spine", "1", "1", "3", "", "confirmed")],
         )

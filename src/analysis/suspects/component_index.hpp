@@ -23,7 +23,7 @@ struct Component {
   NicId nic = kAny;
   std::uint32_t host = kAny;
   std::uint32_t pod = kAny;   // Only with several.
-  std::uint32_t core = kAny;  // No endpoint logs it.
+  std::uint32_t core = kAny;  // By find_common_core.
 
   auto operator<=>(const Component&) const = default;
 };

@@ -12,9 +12,10 @@ namespace spray::suspects {
 std::uint64_t EventSample::hash_route(const RouteEvents& events) const {
   static_assert(kMaxNicCount <= 1U << 24);
   const auto epoch = static_cast<std::uint64_t>(events.first_time.count()) >> initial_epoch_shift_;
-  return mix_bits((std::uint64_t{events.source} << 40 | std::uint64_t{events.destination} << 16 |
-                   events.spine) ^
-                  mix_bits(epoch * kMaxPlaneCount + events.plane));
+  return mix_bits(
+      (std::uint64_t{events.source} << 40 | std::uint64_t{events.destination} << 16 |
+       events.spine) ^
+      mix_bits(epoch * kMaxPlaneCount + events.plane + (std::uint64_t{events.core_code} << 56)));
 }
 
 void EventSample::add_events(const RouteEvents& events) {

@@ -16,7 +16,8 @@ struct RouteEvents {
   NicId source;
   NicId destination;
   std::uint16_t spine;
-  std::uint16_t plane;
+  std::uint8_t plane;
+  std::uint8_t core_code;  // See RouteLabelFormat.
   std::uint32_t count;
   Picoseconds first_time;
   std::int64_t excess_delay_ns;  // The sum over late packets.

@@ -27,7 +27,8 @@ struct Departure {
   NicId destination = 0;
   PlaneMask planes = 0;
   std::uint32_t last_wire_size = 0;  // The other members of a data stripe have a full MTU.
-  std::uint32_t spine = kNoSpine;
+  std::uint16_t spine = kNoSpine;
+  std::uint16_t core_code = 0;  // See RouteLabelFormat.
   std::uint32_t packet_class = 0;
   // By member, after `time`, in units of get_offset_unit.
   std::array<std::uint16_t, transport::kMaxStripeSize> time_offsets{};

@@ -36,7 +36,9 @@ EvidenceCollector::EvidenceCollector(const metrics::LeafContext& context)
                                                           : transport::PacketMarks::kEcn),
       congestion_epoch_shift_(get_congestion_epoch_shift(context.scenario->fabric)),
       link_count_(context.get_nics().size() + std::max(count_named_spines(*context.scenario), 1U)),
-      label_format_(context.scenario->fabric),
+      label_format_(count_named_spines(*context.scenario) == 0
+                        ? RouteLabelFormat()
+                        : RouteLabelFormat(context.scenario->fabric)),
       members_(context),
       context_(context),
       evidence_(make_empty_evidence()) {
@@ -147,6 +149,7 @@ void EvidenceCollector::apply_pending_counts() {
           kHeaderSize + transport::get_payload_size(header, std::popcount(header.plane_mask) - 1,
                                                     context_.scenario->transport.mtu),
       .spine = get_spine(header.destination, header.label),
+      .core_code = get_core_code(header.label),
       .packet_class = static_cast<std::uint32_t>(is_data ? PacketClass::kData : control_class)};
   visit_planes(header.plane_mask, [&](std::uint32_t plane) {
     departure.time = std::min(departure.time, end_times[plane]);
@@ -201,7 +204,8 @@ void EvidenceCollector::record_observation(NicId nic,
       static_cast<std::size_t>(observation.kind == Kind::kLate ? EventKind::kLate : loss_kind));
   visit_planes(observation.planes, [&](std::uint32_t plane) {
     sample.add_events({nic, observation.peer, get_spine(observation.peer, observation.label),
-                       static_cast<std::uint16_t>(plane), 1, time, observation.excess_delay_ns});
+                       static_cast<std::uint8_t>(plane), get_core_code(observation.label), 1, time,
+                       observation.excess_delay_ns});
   });
 }
 
@@ -210,7 +214,7 @@ void EvidenceCollector::record_discarded_packet(const transport::PacketHeader& h
                                                 Picoseconds time) {
   evidence_.events.at(static_cast<std::size_t>(kind))
       .add_events({header.source, header.destination, get_spine(header.source, header.label),
-                   static_cast<std::uint16_t>(plane), 1, time, 0});
+                   static_cast<std::uint8_t>(plane), get_core_code(header.label), 1, time, 0});
 }
 
 Evidence EvidenceCollector::end_step(Picoseconds end_time) {

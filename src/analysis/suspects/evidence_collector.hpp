@@ -111,6 +111,9 @@ class EvidenceCollector {
   void limit_log_size(PacketLog& log);
   [[nodiscard]] PacketLog& get_log(const transport::PacketHeader& header);
   [[nodiscard]] std::uint16_t get_spine(NicId peer, std::uint16_t label) const;
+  [[nodiscard]] std::uint8_t get_core_code(std::uint16_t label) const {
+    return static_cast<std::uint8_t>(label_format_.get_core_code(label));
+  }
   // As in LeafEvidence.
   [[nodiscard]] std::size_t get_uplink_index(std::uint32_t label) const;
   [[nodiscard]] LeafEvidence make_empty_evidence() const;

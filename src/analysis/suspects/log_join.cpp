@@ -276,7 +276,8 @@ class PacketClassifier {
            {stripe.route, static_cast<std::uint8_t>(plane), signal, is_data, is_corrupt,
             /*is_doubtful=*/false, stripe.time, observation_time,
             static_cast<float>(is_data ? log_.periods.data : log_.periods.control),
-            static_cast<float>(packet.excess_delay / 1000), passage_time - stripe.time}});
+            static_cast<float>(packet.excess_delay / 1000), passage_time - stripe.time,
+            stripes_.departures[index].core_code}});
     };
     const PlaneMask bit = PlaneMask{1} << plane;
     stripe.unaffected[Signal::kPortDown] |= bit;

@@ -51,6 +51,7 @@ struct Event {
   float excess_delay_ns = 0.0F;
   // Until a port's last event, or until a logged packet has surely passed its last switch.
   Picoseconds duration{0};
+  std::uint32_t core_code = 0;  // See RouteLabelFormat.
 };
 
 // A stripe in the joined logs.

@@ -101,7 +101,7 @@ ObservationTable::ObservationTable(const Scenario& scenario, const Topology& top
   std::ranges::sort(log_.events, {}, [](const Event& event) {
     return std::tie(event.signal, event.time, event.route.source, event.route.destination,
                     event.route.spine, event.plane, event.is_data, event.observation_time,
-                    event.count);
+                    event.count, event.core_code);
   });
   index_stripes();
   set_windows();

@@ -92,7 +92,7 @@ class EventLister {
       visit_loads(route, [&](double load, double /*limit*/) { period = std::max(period, load); });
       if (convert_to_unit_interval(mix_bits(++index)) * period < 1) {
         events.push_back({.route = {route.source, route.destination, route.spine},
-                          .plane = static_cast<std::uint8_t>(route.plane),
+                          .plane = route.plane,
                           .signal = signal,
                           .is_corrupt = kind == EventKind::kCorrupt,
                           .is_doubtful = is_in_doubt(kind, route),
@@ -100,7 +100,8 @@ class EventLister {
                           .observation_time = route.first_time,
                           .count = static_cast<float>(count * period),
                           .excess_delay_ns = static_cast<float>(route.excess_delay_ns) /
-                                             static_cast<float>(route.count)});
+                                             static_cast<float>(route.count),
+                          .core_code = route.core_code});
       }
     });
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <ranges>
 #include <set>
 #include <tuple>
@@ -11,6 +12,7 @@
 #include "analysis/suspects/model_errors.hpp"
 #include "analysis/suspects/model_search.hpp"
 #include "analysis/suspects/symptoms.hpp"
+#include "base/portable_math.hpp"
 
 namespace spray::suspects {
 namespace {
@@ -102,6 +104,26 @@ class SuspectFinder {
     return members;
   }
 
+  // The cores of a spine are one site. Returns the one that the labels of nearly all `events` on
+  // the routes of `id` name, if chance does not explain that.
+  [[nodiscard]] std::uint32_t find_common_core(ComponentId id,
+                                               std::span<const EventId> events) const {
+    constexpr double kMaxChance = 1e-3;
+    const std::uint32_t core_count = scenario_.fabric.core_count;
+    std::vector<double> counts(core_count);
+    for (const EventId event_id : events) {
+      const Event& event = table_.get_events()[event_id];
+      if (event.core_code != 0 && components_.find_sides(id, event.route, event.plane) != 0) {
+        ++counts[event.core_code - 1];
+      }
+    }
+    const auto most = std::ranges::max_element(counts);
+    const bool is_common = *most >= kMinCoveredShare * std::reduce(counts.begin(), counts.end()) &&
+                           (1 - *most) * compute_log(core_count) < compute_log(kMaxChance);
+    return core_count == 1 || is_common ? static_cast<std::uint32_t>(most - counts.begin())
+                                        : Component::kAny;
+  }
+
   [[nodiscard]] std::vector<Component> list_candidates(const Assessment& assessment) const {
     std::vector<ComponentId> ids{assessment.component};
     for (const Rival& rival : assessment.rivals) {
@@ -113,7 +135,10 @@ class SuspectFinder {
     std::vector<Component> candidates;
     for (const ComponentId id : ids | std::views::take(kMaxRivalCount + 1)) {
       for (const ComponentId member : list_members(id, events)) {
-        candidates.push_back(components_.get_component(member));
+        Component& candidate = candidates.emplace_back(components_.get_component(member));
+        if (candidate.target == FaultTarget::kCore || candidate.target == FaultTarget::kCoreLink) {
+          candidate.core = find_common_core(member, events);
+        }
       }
     }
     return candidates;
@@ -215,15 +240,23 @@ class SuspectFinder {
   }
 
   // An event has the time of its departure, which on a route between pods is long before it reaches
-  // the last links, so a brief fault does not fit the model. Nor does one among the links that
-  // entropy labels select twice.
+  // the last links, so a brief fault that only such routes show does not fit the model. Nor do
+  // entropy labels, which select links twice, tell many of those from their plane or spine.
   [[nodiscard]] bool is_blurred_by_pods(const Assessment& assessment) const {
     constexpr int kMinRoundTripCount = 2;
+    const FaultTarget target = components_.get_component(assessment.component).target;
+    const bool has_spines = count_named_spines(scenario_) != 0;
+    const auto is_in_one_pod = [&](EventId id) {
+      const Route& route = table_.get_events()[id].route;
+      return components_.get_topology().get_distance(route.source, route.destination) !=
+             Distance::kFabric;
+    };
     const auto is_exact = [&](const Hypothesis& hypothesis) {
       return is_port_signal(hypothesis.population.signal) ||
-             (count_named_spines(scenario_) != 0 &&
-              hypothesis.intervals.back().end - hypothesis.intervals.front().begin >=
-                  kMinRoundTripCount * scenario_.fabric.get_unloaded_round_trip());
+             ((has_spines || (target != FaultTarget::kPlane && target != FaultTarget::kSpine)) &&
+              std::ranges::any_of(hypothesis.events, is_in_one_pod)) ||
+             (has_spines && hypothesis.intervals.back().end - hypothesis.intervals.front().begin >=
+                                kMinRoundTripCount * scenario_.fabric.get_unloaded_round_trip());
     };
     return scenario_.fabric.has_pods() && std::ranges::none_of(assessment.hypotheses, is_exact);
   }

@@ -28,10 +28,9 @@ void CorePacer::record_post(NicContext& nic, std::uint32_t index, std::uint32_t 
     return;
   }
   // The flow's last share may have gone to other NICs, and those may resume too.
-  flow.share = now < flow.expiry_time ? flow.level.equal_share : profile.equal_core_share;
+  flow.set_share(now < flow.expiry_time ? flow.level.equal_share : profile.equal_core_share, now);
   flow.is_limited = true;
   if (flow.next_report_time == kNever) {
-    flow.stripe_number = nic.draw_below(1U << 24);
     flow.last_report_time = now;
     flow.next_report_time = find_report_time(profile, now);
   }
@@ -93,12 +92,25 @@ void CorePacer::record_transmission(const Profile& profile, std::uint32_t index,
   flow.charge_bucket(profile, size, now);
 }
 
-// With a drain time of credit, the bursts of all NICs together fit into the core links' buffers.
+// With a drain time of credit, the bursts of all NICs together would fill the core links' buffers.
+// They rarely coincide, so the credit is a quarter more.
 void CorePacer::Flow::charge_bucket(const Profile& profile, float size, Picoseconds now) {
-  next_send_time = std::max(next_send_time, now - profile.drain_time);
+  next_send_time = std::max(next_send_time, now - profile.drain_time * 5 / 4);
   if (share < 1) {
     next_send_time += convert_to_duration(size / (share * profile.byte_rate));
   }
+}
+
+// The bucket's debt is paid at a higher share at once.
+void CorePacer::Flow::set_share(float new_share, Picoseconds now) {
+  // Bounds the wait for one stripe, should a reply have next to nothing.
+  constexpr float kMinFlowShare = 1.0F / 4096;
+  new_share = std::clamp(new_share, kMinFlowShare, 1.0F);
+  if (next_send_time > now && new_share > share) {
+    next_send_time =
+        now + convert_to_duration(convert_to_float(next_send_time - now) * share / new_share);
+  }
+  share = new_share;
 }
 
 // With backlogs as the weights, all NICs of the pod finish together.
@@ -130,7 +142,7 @@ void CorePacer::send_reports(NicContext& nic, PlaneMask planes, Picoseconds now)
   for (std::uint32_t pod = 0; pod < flows_.size(); ++pod) {
     Flow& flow = flows_[pod];
     if (flow.backlog != 0 && now >= flow.expiry_time) {
-      flow.share = compute_default_share(profile);
+      flow.set_share(compute_default_share(profile), now);
     }
     if (flow.next_report_time <= now) {
       const CoreDemand demand = flow.take_demand(profile, now);
@@ -147,7 +159,7 @@ void CorePacer::send_reports(NicContext& nic, PlaneMask planes, Picoseconds now)
 void CorePacer::handle_packet(NicContext& nic, const PacketHeader& header, Picoseconds now) {
   arbiter_.handle_packet(nic, header, now);
   apply_levels(*nic.profile, now);
-  nic.wake_arbiters(arbiter_.get_next_deadline());
+  nic.wake_arbiters(get_next_deadline());
 }
 
 void CorePacer::apply_levels(const Profile& profile, Picoseconds now) {
@@ -160,8 +172,8 @@ void CorePacer::apply_levels(const Profile& profile, Picoseconds now) {
     flow.expiry_time = now + CoreArbiter::get_level_lifetime(profile);
     if (reply->demand.weight != 0) {
       // The first report could not know the minimum weight.
-      flow.share =
-          flow.level.share_per_weight * std::max(reply->demand.weight, flow.level.min_weight);
+      flow.set_share(
+          flow.level.share_per_weight * std::max(reply->demand.weight, flow.level.min_weight), now);
     }
   }
 }

@@ -29,9 +29,9 @@ class CorePacer {
   [[nodiscard]] bool is_limiting(std::uint32_t index) const {
     return flows_[connections_[index].pod].share < 1;
   }
-  // Rises by one with each call for a connection to the same pod.
-  [[nodiscard]] std::uint32_t take_stripe_number(std::uint32_t index) {
-    return get_flow(index).stripe_number++;
+  // Adds `step` to a counter that the connections to one pod share, and returns it.
+  [[nodiscard]] std::uint32_t advance_stripe_number(std::uint32_t index, std::uint32_t step) {
+    return get_flow(index).stripe_number += step;
   }
 
   // Sends the reports that are due, on `planes`.
@@ -85,6 +85,7 @@ class CorePacer {
     }
     // `size` is in bytes at the rate of all ports, and is negative for a refund.
     void charge_bucket(const Profile& profile, float size, Picoseconds now);
+    void set_share(float new_share, Picoseconds now);
     [[nodiscard]] CoreDemand take_demand(const Profile& profile, Picoseconds now);
 
     template <typename Archive>

@@ -9,8 +9,9 @@ namespace {
 // Every NIC of a leaf steps through the spines once a slot, each from its own port's offset, so
 // they load the uplinks evenly. A NIC with several peers draws the leaf's offset anew in each
 // cycle: a fixed one would resonate with the period of its peer order. A paced NIC keeps no slots,
-// and steps once a stripe. The time that ACKs took does not count: a NIC would skip a spine for it,
-// and the skips of all NICs would drive each queue like random arrivals.
+// and steps once a stripe. Core links need the exact period, and keep their offset. The time that
+// ACKs took does not count: a NIC would skip a spine for it, and the skips of all NICs would drive
+// each queue like random arrivals.
 std::uint32_t get_scheduled_spine(const NicContext& nic, const RouteRequest& request,
                                   Picoseconds start_time) {
   const Profile& profile = *nic.profile;
@@ -19,9 +20,10 @@ std::uint32_t get_scheduled_spine(const NicContext& nic, const RouteRequest& req
                         : static_cast<std::uint64_t>((start_time - nic.ports.get_control_time()) /
                                                      profile.slot_time);
   const std::uint64_t cycle = slot / profile.label_count;
-  const std::uint32_t offset = reduce_to_range(
-      hash_values(profile.seed + nic.location.leaf, request.peer_count > 1 ? cycle : 0),
-      profile.label_count);
+  const std::uint32_t offset =
+      reduce_to_range(hash_values(profile.seed + nic.location.leaf,
+                                  request.peer_count > 1 && !request.is_core_paced ? cycle : 0),
+                      profile.label_count);
   const auto position = static_cast<std::uint32_t>(slot - cycle * profile.label_count);
   return (nic.location.port * profile.port_stride + position + offset) % profile.label_count;
 }

@@ -13,6 +13,10 @@ void visit_routes(const SentStripe& stripe, MemberMask members, Visitor visit) {
   });
 }
 
+std::uint16_t get_route_label(const LossRecovery::Context& context, const SentStripe& stripe) {
+  return context.nic.profile->label_format.make_label(stripe.label, stripe.core_code);
+}
+
 // A slightly overloaded queue drops packets periodically, and at a fixed interval every
 // retransmission of one packet could meet such a drop.
 std::uint8_t draw_timer_jitter(NicContext& nic) {
@@ -397,7 +401,8 @@ MemberMask LossRecovery::declare_lost(const Context& context, std::uint32_t stri
   // An observation counts one packet on each of its planes.
   for (auto count = stripe.has_shared_plane ? count_bits(members) : 1; count != 0; --count) {
     context.nic.record_route_observation({context.connection.paths.peer, stripe.get_planes(members),
-                                          stripe.label, RouteObservation::Kind::kLost});
+                                          get_route_label(context, stripe),
+                                          RouteObservation::Kind::kLost});
   }
   mark_lost(context, stripe_id, members);
   return members;
@@ -468,7 +473,8 @@ void LossRecovery::cancel_losses(const Context& context, SentStripe& stripe, con
   const PeerPaths& paths = context.connection.paths;
   stripe.suspected ^= delivered;
   context.nic.record_route_observation({paths.peer, get_member_planes(stripe.planes, delivered),
-                                        stripe.label, RouteObservation::Kind::kSpuriousLoss});
+                                        get_route_label(context, stripe),
+                                        RouteObservation::Kind::kSpuriousLoss});
   if (stripe.is_attributed) {
     visit_routes(stripe, delivered, [&](const SentRoute& route) {
       context.health.cancel_loss(context.nic, paths, route, context.now);
@@ -483,8 +489,8 @@ void LossRecovery::attribute_delay(const Context& context, const SentStripe& str
                                 convert_to_duration(excess_delay), (marked & members) != 0,
                                 context.now);
     context.nic.record_route_observation(
-        {context.connection.paths.peer, PlaneMask{1} << route.plane, stripe.label,
-         RouteObservation::Kind::kLate,
+        {context.connection.paths.peer, PlaneMask{1} << route.plane,
+         get_route_label(context, stripe), RouteObservation::Kind::kLate,
          static_cast<std::uint32_t>(std::min(excess_delay / 1000, 0x1p31F))});
   });
 }
