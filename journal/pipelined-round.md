@@ -158,7 +158,7 @@ A fourth cluster had older processors, some without AVX-512: the mean owner was 
 | | Before (913d3ada) | After (02504c5d) |
 | --- | --- | --- |
 | Simulated after 41 s | 1,756 us | 1,820 us, with two moves |
-| Between checkpoints and moves | 70 to 90 ms a round | 55 to 75 |
+| Between checkpoints and moves | 62 to 95 ms a round | 50 to 80 |
 | A checkpoint is on disk after | 7.7 and 8.9 s | 2.0 to 3.3 s, once 5.0 |
 | A power loss, 12 s after the last checkpoint's state | Not run; 17 s earlier | A stall of 4.7 s. The move back to the restarted machine took 1.4 s more |
 | From the last result to the last file | Not run; 7.4 s earlier | 4.0 s |

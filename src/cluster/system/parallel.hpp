@@ -20,7 +20,8 @@ inline void run_in_parallel(std::size_t count, std::uint32_t thread_count,
   };
   std::vector<std::future<void>> helpers;
   while (helpers.size() + 1 < std::min<std::size_t>(count, thread_count)) {
-    helpers.push_back(std::async(std::launch::async, run_share));
+    // With both policies, a thread that cannot start leaves its share to the others.
+    helpers.push_back(std::async(std::launch::async | std::launch::deferred, run_share));
   }
   run_share();
   for (std::future<void>& helper : helpers) {
