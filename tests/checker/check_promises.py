@@ -32,6 +32,11 @@ CHECKS: dict[str, Callable[[TestBed], Counter[str]]] = {
     "batch_process_faults": batch_checks.check_batch_process_faults,
     "batch_relay_faults": partial(batch_checks.check_batch_process_faults, has_relays=True),
     "takeover_run": partial(takeover_checks.check_takeover_faults, "run"),
+    "takeover_short": partial(
+        takeover_checks.check_takeover_faults,
+        "run",
+        fault_names=("destroy_coordinator", "partition_machines", "pause_coordinator"),
+    ),
     "takeover_sweep": partial(takeover_checks.check_takeover_faults, "sweep"),
     "takeover_forecast": partial(takeover_checks.check_takeover_faults, "forecast"),
     "takeover_workers": takeover_checks.check_overlapping_faults,

@@ -246,10 +246,11 @@ class TakeoverFaults:
             machine.drop_packets_from([])
 
 
-def run_faults(cluster: TakeoverCluster) -> None:
+def run_faults(cluster: TakeoverCluster, fault_names: tuple[str, ...]) -> None:
+    """Draws ACTION_COUNT faults if `fault_names` is empty."""
     faults = TakeoverFaults(cluster)
     names = [name for name in vars(TakeoverFaults) if not name.startswith("_")]
-    for name in cluster.bed.random.choices(names, k=ACTION_COUNT):
+    for name in fault_names or cluster.bed.random.choices(names, k=ACTION_COUNT):
         cluster.wait_for_progress(2)
         cluster.inject_fault()
         cluster.run_load(0.3)
@@ -299,11 +300,13 @@ def check_results(cluster: TakeoverCluster, command: list[str]) -> Counter[str]:
     return cluster.counts
 
 
-def check_takeover_faults(command_name: str, bed: TestBed) -> Counter[str]:
+def check_takeover_faults(
+    command_name: str, bed: TestBed, fault_names: tuple[str, ...] = ()
+) -> Counter[str]:
     (bed.directory / "job.toml").write_text(draw_scenario(bed))
     command = [command_name, "job.toml", *COMMAND_OPTIONS[command_name]]
     cluster = TakeoverCluster(bed, command)
-    run_faults(cluster)
+    run_faults(cluster, fault_names)
     return check_results(cluster, command)
 
 
