@@ -9,10 +9,9 @@ using collectives::Reduction;
 using collectives::Schedule;
 using WorkPointer = Backend::WorkPointer;
 
-const at::Tensor& check_tensor(const at::Tensor& tensor) {
+void check_tensor(const at::Tensor& tensor) {
   TORCH_CHECK(tensor.is_cpu() && tensor.layout() == at::kStrided,
               "spray: expected a dense tensor on the CPU, not ", tensor.toString());
-  return tensor;
 }
 
 // c10d's lists have an entry for each device of a rank.
@@ -23,13 +22,15 @@ const Value& get_only_entry(const std::vector<Value>& values) {
 }
 
 const at::Tensor& get_only_tensor(const Tensors& tensors) {
-  return check_tensor(get_only_entry(tensors));
+  check_tensor(get_only_entry(tensors));
+  return tensors.front();
 }
 
 void check_type(const at::Tensor& tensor, const at::Tensor& other) {
-  TORCH_CHECK(check_tensor(tensor).scalar_type() == check_tensor(other).scalar_type(),
-              "spray: the tensors have the types ", tensor.scalar_type(), " and ",
-              other.scalar_type());
+  check_tensor(tensor);
+  check_tensor(other);
+  TORCH_CHECK(tensor.scalar_type() == other.scalar_type(), "spray: the tensors have the types ",
+              tensor.scalar_type(), " and ", other.scalar_type());
 }
 
 std::string describe_types(const Tensors& tensors) {
