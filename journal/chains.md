@@ -39,9 +39,13 @@ On 40 random oversubscribed rings of 128 KB to 1.5 MB, over the time without the
 Seeds that no choice was made on: 60 rings beside other traffic take 0.962 of the earlier time (best 0.78, worst 1.05), and 40 oversubscribed rings 0.951 (0.78, 1.05), with 0.1% retransmissions instead of 1.6%.
 The two cases take 1,053 and 771 us at worst. 40 rings alone at 1:1 are unchanged. The simulator tests one bit at each end for each stripe, and a connection has no further byte.
 
+The credit is also at most one buffer. With 2.6 us buffers and no trimming, a round trip of it took one ring from 950 to 1,005 us, and one buffer to 761. On 84 random jobs with small buffers that bound gives 0.999.
+Without any credit on fabrics that do not trim, 30 oversubscribed rings took 0.977 of their earlier time instead of 0.941.
+
 ## Wrong guesses
 
 - **The chain's weight belongs in the sender's `ShareTable`.** The all-to-all's catching up scales with the sum of the sizes, so its weights tripled and cancelled the gain.
 - **A larger share is better.** At twice the weight the bursts overflowed the receiver, the ring stalled, and the all-to-all grew into the stall: 1,150 us.
+- **Ending a chain sooner never hurts.** The other traffic can have successors too. A permutation on which an all-to-all depended ended at 907 us instead of 324, and the step took 8% longer.
 - **A lower queue target makes room for the bursts.** It changed nothing. The multiple rose in each pause, because the load was below 1.
 - **Chains of writes above two BDP should have no hint,** since their pauses are short. A short chain then starved a long one, by up to 7%. The hint gains about nothing for them, and the worst of 120 runs lost 11%.

@@ -39,3 +39,15 @@ a receiver counts its connections about seven times in a step, and any other ACK
 - **Any late receiver gains.** Beside a dead plane, one that was a little late fell to 76% of its pace for 20 us, against 91% without the schedule. Starting the turns a fifth earlier gave 82%, and leaving a lagging ring out of the estimate 78%.
   The schedule now needs a receiver that is two loss deadlines late. That bound was chosen on this case; one deadline and a round trip left 78%. The figures above predate it.
 - **The 256-host job shows it.** That ends before its leaf fails.
+
+## The bound of two loss deadlines, on other seeds
+
+24 all-to-alls beside a ring on 128 or 256 NICs, with a plane, a leaf or a NIC link down for part of the step:
+
+| Bound | Mean excess, us | Retransmitted | P3 `held`, of 13 judged |
+| --- | ---: | ---: | ---: |
+| None | 22.7 | 0.50% | 12 |
+| Two loss deadlines | 23.1 | 0.54% | 13 |
+| No schedule at all | 23.0 | 0.54% | 13 |
+
+The bound costs 0.4 us and keeps one verdict, so it stays. With it, only one of these jobs uses the schedule. The main job's receivers are 125 us late and do; it takes 6,312 us at full size.

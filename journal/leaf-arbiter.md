@@ -103,6 +103,8 @@ Each remaining special rule, removed alone, on 237 of those fabrics (54 misses o
 - **The last dips of the pace come from NICs of a leaf that do not finish together.** Of 94 all-to-alls of the recovery survey, 37 have a pace under 0.85. With the
   remaining backlog as the arbiter's weight they were 34 to 39, with catching up at the end of a paced all-to-all 37, and with idle ports for its local peers 36 to 38.
 
+Chains have not made the limit on a share's growth needless. Without it, 60 oversubscribed jobs without trimming took 0.993 of their time, but 100 others 1.003, and the worst 1.26.
+
 ## Limits
 
 - A hot leaf's links run at 99% with under 1% trims, where the windows kept them full with 3%. The experts take 1.026 against 1.012.

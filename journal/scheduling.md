@@ -138,3 +138,8 @@ What worked is a floor in place of lower gains: a congested port delivers exactl
 | Held-out job: 0.92 | 1.032 | 1.036 | 1.018 | 1.029 | 1.030 |
 
 Each is one run. The healthy held-out job and a 512-to-1 incast beside a slow port are unchanged within 0.1%. The rest is the tail: the last senders end a whole turn after the others.
+
+## Late dips of an uneven all-to-all beside a dead leaf
+
+In the three runs that I traced, the receiver that fails the recovery test has a few senders left, and runs at a tenth to a third of its rate. In one, each sender gives it 0.06 of its ports, where an equal share is 0.067, and a window holds three or four of each one's stripes.
+One stripe less is then below 85%. The steps take 1.008 of their ideal time. Sizes of at most 3, 1.5 and 1 times the backlog miss in 6, 6 and 9 of 16 seeds, so catching up sooner is no fix. Shorter stripes at low rates are untried.

@@ -89,3 +89,8 @@ The late packets are trimmed 1.5 to 3 us after the start. Their retransmissions 
 | A lone retransmission waits 0.1 or 0.2 D | 11, 4; 8 if only before an overload is reported |
 
 The mean ratio stays at 2.9 or more in all of them, so none is kept. Two round trips and a full queue are 2.8 times the fair share.
+
+## First bursts into deep buffers
+
+Of 60 random incasts with buffers of 1 to 64 MiB, 3 exceed the limit on a stall. Holding a connection at two BDP until its first ACK leaves all 3, and a window of two BDP at all times leaves 2, for up to 3% of the step.
+Two of them retransmit a quarter to a half of their packets needlessly, so the loss timers are the likelier cause. Neither bound is kept.

@@ -58,6 +58,11 @@ Healthy permutations and rings gain 1.3 and 0.7% in the mean, and the other kind
 
 A repaired packet was blamed two round trips after its timer, so a sender left a gray link after 32 us instead of 11. One round trip gives 21 us, and costs the lossy all-reduce under 1%.
 The worst such time, 75 us, began with a lost row, which no sender can observe; `departure_ns` now ignores those.
+Rows can also overtake a stripe and repair all of it. The ACK of its first member then resolved the others, a lost one among them, and that sender left after 74 us. They now wait for their own ACKs.
+An incast's blocks open before the first ACK, and their further rows took 512 writes of 1 MiB from 5,504 to 5,521 us. Dropping those once the ACK shows the incast gives 5,502.
+The further rows also took a ring across two pods from under 1.10 of its ideal time to 1.107, so such writes have none, nor do fabrics with deep buffers.
+In one seed of eight, they changed the timing of a write into a NIC of 20 Mbit/s so that it timed out. Rows now end if the first ACK is overdue, and those eight succeed. That write waits up to 90 ms
+behind its own duplicates with a timeout of 10 ms, with or without rows, so the weakness remains.
 
 ## Cost in the simulator
 

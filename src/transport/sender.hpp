@@ -294,6 +294,7 @@ class Sender {
   [[nodiscard]] bool is_in_tail(const Profile& profile, const SendConnection& connection,
                                 float share = 1) const;
   [[gnu::noinline]] void open_parity_block(const NicContext& nic, std::uint32_t connection_index);
+  [[nodiscard]] std::uint32_t count_due_rows(const ParityBlock& block) const;
   [[nodiscard]] bool has_ended(const ParityBlock& block) const;
   [[gnu::noinline]] bool poll_parity(NicContext& nic, const PathHealth& health, Picoseconds now,
                                      Stripe& stripe);

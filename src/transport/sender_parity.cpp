@@ -6,6 +6,13 @@ namespace {
 // A NIC's rows take the time of one packet in this many of its tail, at most.
 constexpr std::uint32_t kPacketsPerRow = 16;
 
+// Where rows are likely to delay other senders' data, they add at most 1% to a write.
+std::uint32_t compute_row_budget(const QueuedWrite& write) { return write.packet_count / 100; }
+
+bool may_be_incast(const SendConnection& connection) {
+  return connection.paths.has_many_senders && connection.has_unhinted_write;
+}
+
 }  // namespace
 
 // A loss in this time before the end of the data is detected only after that end.
@@ -28,8 +35,7 @@ std::uint32_t Sender::count_parity_rows(const NicContext& nic,
   const SendConnection& connection = connections_[connection_index];
   const std::uint32_t packet_count = connection.writes.count_current_packets(writes_);
   const QueuedWrite& write = writes_[connection.writes.get_current_index()];
-  // Where rows are likely to delay other senders' data, they add at most 1% to a write.
-  const std::uint32_t budget = write.packet_count / 100;
+  const std::uint32_t budget = compute_row_budget(write);
   // At a known bottleneck they all displace data, and must not do so for long.
   const float window = get_window_size(profile, connection_index);
   if (connection.is_uplink_paced ||
@@ -40,9 +46,11 @@ std::uint32_t Sender::count_parity_rows(const NicContext& nic,
   }
   // A row has the size of the packet with its index, so the rows must end before a short last one.
   const std::uint32_t row_count = (packet_count - 1) / kPacketsPerRow + 1;
-  const bool may_be_incast = connection.paths.has_many_senders && connection.has_unhinted_write;
   const bool is_lossy = recovery_.is_lossy(nic);
-  if (may_be_incast || (!is_lossy && (write.packet_count < kMaxStripeSize || write.is_ordered))) {
+  // Cores can be a bottleneck too, and a deep buffer would hold the rows of a whole incast.
+  const bool are_rows_costly = write.packet_count < kMaxStripeSize || write.is_ordered ||
+                               connection.is_in_other_pod || has_deep_buffers(profile);
+  if (may_be_incast(connection) || (!is_lossy && are_rows_costly)) {
     return std::min(budget, row_count);
   }
   // A step waits for the first loss of any NIC, so one that has seen none needs rows too.
@@ -81,17 +89,32 @@ void Sender::open_parity_block(const NicContext& nic, std::uint32_t connection_i
                             .next_row = 0});
 }
 
+// A block can open before the first ACK has shown an incast. Requires that its write is incomplete.
+std::uint32_t Sender::count_due_rows(const ParityBlock& block) const {
+  return may_be_incast(connections_[block.connection_index])
+             ? std::min<std::uint32_t>(block.row_count,
+                                       compute_row_budget(writes_[block.write_index]))
+             : block.row_count;
+}
+
 bool Sender::has_ended(const ParityBlock& block) const {
   const SendConnection& connection = connections_[block.connection_index];
-  return block.next_row == block.row_count || connection.incarnation != block.incarnation ||
-         compute_distance(block.end_sequence, connection.writes.get_acknowledged_sequence()) >= 0;
+  return connection.incarnation != block.incarnation ||
+         compute_distance(block.end_sequence, connection.writes.get_acknowledged_sequence()) >= 0 ||
+         block.next_row >= count_due_rows(block);
 }
 
 // Sends rows of a block. Requires that no data can be sent now, and that none is unsent.
 bool Sender::poll_parity(NicContext& nic, const PathHealth& health, Picoseconds now,
                          Stripe& stripe) {
   const Profile& profile = *nic.profile;
-  std::erase_if(parity_blocks_, [&](const ParityBlock& block) { return has_ended(block); });
+  std::erase_if(parity_blocks_, [&](const ParityBlock& block) {
+    // If the first ACK of a burst is overdue, further rows would only lengthen a queue.
+    const SendConnection& owner = connections_[block.connection_index];
+    return has_ended(block) ||
+           (owner.is_starting && block.next_row >= compute_row_budget(writes_[block.write_index]) &&
+            owner.liveness.get_stall_time(now) > recovery_.get_rtt(owner).get_query_timeout());
+  });
   const auto block = std::ranges::find_if(parity_blocks_, [&](const ParityBlock& other) {
     return !connections_[other.connection_index].awaits_route();
   });
@@ -120,8 +143,8 @@ bool Sender::poll_parity(NicContext& nic, const PathHealth& health, Picoseconds 
   sent.sequence = block->first_sequence;
   // A lost row is no evidence, so data must still take every plane of the rotation.
   std::uint8_t next_plane = connection.next_plane;
-  sent.planes =
-      PortPacer::take_in_rotation(route.planes, block->row_count - block->next_row, next_plane);
+  sent.planes = PortPacer::take_in_rotation(route.planes, count_due_rows(*block) - block->next_row,
+                                            next_plane);
   sent.label = static_cast<std::uint16_t>(route.label);
   sent.core_code = route.core_code;
   sent.parity_row_count = DataFields::kIsParity;

@@ -158,6 +158,9 @@ class SlowFailoverTest(FailoverTestCase):
     def test_silent_one_way_failure_with_entropy_labels(self) -> None:
         self.assert_promise_holds(PORT_THAT_CANNOT_RECEIVE, 1440)
 
+    def test_dead_fabric_link_after_the_outage_of_a_leaf(self) -> None:
+        self.assert_promise_holds(CONSECUTIVE_FAILURES, 337, 1337, 2337, 3337)
+
 
 class SlowKnownIssueFailoverTest(FailoverTestCase):
     @unittest.expectedFailure
@@ -186,7 +189,7 @@ class SlowKnownIssueFailoverTest(FailoverTestCase):
 
     @unittest.expectedFailure
     def test_dead_fabric_link_after_the_outage_of_a_leaf(self) -> None:
-        self.assert_promise_holds(CONSECUTIVE_FAILURES, 337, 1337, 2337, 3337)
+        self.assert_promise_holds(CONSECUTIVE_FAILURES, 1, 11)
 
     @unittest.expectedFailure
     def test_silent_one_way_failure_with_entropy_labels(self) -> None:

@@ -61,7 +61,8 @@ class OutputsTest(CliTestCase):
         self.assertEqual(placed_sizes, expected_sizes)
 
     def test_every_data_packet_is_accounted_for(self) -> None:
-        self.compute_digest("job.toml")
+        # Parity would repair some losses without a retransmission.
+        self.compute_digest("job.toml", "--set=transport.tail_parity=false")
         summary = self.read_summary("last")
         packets = summary["packets"]
 

@@ -42,7 +42,7 @@ class ReportTest(CliTestCase):
 
     def test_report_names_the_gray_link(self) -> None:
         scenario = str(SCENARIO_DIRECTORY / "gray-ring.toml")
-        self.compute_digest(scenario, "--set=fabric.hosts=32", "--set=traffic.0.rounds=16")
+        self.compute_digest(scenario, "--set=fabric.hosts=64", "--set=traffic.0.rounds=16")
         page = self.render_report()
 
         self.assertIn("<strong>Lossy link (plane 3, leaf 5, spine 9).</strong>", page)

@@ -611,13 +611,17 @@ TEST(RegressionTest, HeavyLossCausesNoLongSilence) {
 
 // The packets that survive could carry the write in 1.6 ms.
 TEST(KnownIssueHeavyLossTest, WriteTakesAtMostTenTimesItsIdealTime) {
-  const RunRecord record = record_run(parse_scenario(R"(
+  const std::string text = R"(
     fabric = { hosts = 2, nics_per_host = 1, nics_per_leaf = 1, spines = 4 }
     traffic = [{ pattern = "incast", senders = 1, size = "8MB" }]
-    fault = [{ target = "nic", nic = 0, kind = "drop", probability = 0.95 }])"));
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LE(record.writes.at(0).completion_time, std::chrono::milliseconds{16}),
-      "completion_time");
+    fault = [{ target = "nic", nic = 0, kind = "drop", probability = 0.95 }])";
+  Picoseconds completion_time{0};
+  for (const std::string seed : {"seed=1", "seed=2"}) {
+    completion_time = std::max(
+        completion_time, record_run(parse_scenario(text, {seed})).writes.at(0).completion_time);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(completion_time, std::chrono::milliseconds{16}),
+                          "completion_time");
 }
 
 TEST(RegressionTest, IdealTimeIsALowerBoundUnderDelayFaults) {

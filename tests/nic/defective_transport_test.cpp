@@ -150,8 +150,10 @@ class DefectiveTransportTest : public testing::TestWithParam<std::string> {
   static std::string run_with_defect(Defect defect, Impairments impairments = {},
                                      const std::string& size = "128KiB") {
     active_defect = defect;
-    const Scenario scenario =
-        parse_scenario(kScenario, {"job.payload=" + GetParam(), "traffic.0.size=" + size});
+    // Parity would make a late packet a duplicate, which the impairments are to time.
+    const Scenario scenario = parse_scenario(
+        kScenario,
+        {"job.payload=" + GetParam(), "traffic.0.size=" + size, "transport.tail_parity=false"});
     try {
       const auto records = TestNetwork<DefectiveEndpoint>(scenario, impairments).run_steps();
       EXPECT_EQ(std::ranges::count(records, WriteOutcome::kOk, &WriteRecord::outcome), 6);

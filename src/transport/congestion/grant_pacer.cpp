@@ -65,9 +65,8 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
   const float byte_time = get_divisor() / profile.byte_rate;
   const float packet_time = byte_time * static_cast<float>(profile.config.mtu + kHeaderSize);
   const float max_credit = std::max(
-      transmission.is_chained
-          ? round_trip
-          : std::min(round_trip * kMinCredit, convert_to_float(profile.drain_time)),
+      std::min(round_trip * (transmission.is_chained ? 1 : kMinCredit),
+               convert_to_float(profile.drain_time)),
       static_cast<float>(transmission.turn_stripe_count * profile.stripe_size) * packet_time -
           kMaxStripeInterval * round_trip);
   const float wait = convert_to_float(now - next_send_time_);

@@ -273,11 +273,13 @@ MemberMask LossRecovery::apply_ack(const Context& context, const AckFields& ack,
   const bool is_accepted = ack.status == static_cast<std::uint8_t>(WriteStatus::kOk);
   auto placed = static_cast<MemberMask>(
       ack.placed | connection.writes.find_acknowledged_members(stripe.sequence));
-  // A few members that were placed without arriving were repaired. Their timer decides whether they
-  // are late or lost. Otherwise an earlier ACK is the likelier loss.
+  // Members that were placed without arriving may have been repaired. Their timer decides whether
+  // they are late or lost.
   if (const auto repaired =
           static_cast<MemberMask>(placed & stripe.outstanding & ~(arrived | trimmed | corrupt));
-      stripe.parity_row_count != 0 && is_accepted && count_bits(repaired) <= count_bits(arrived)) {
+      stripe.parity_row_count != 0 && is_accepted && arrived != 0 &&
+      count_bits(repaired) <=
+          std::max<std::uint32_t>(count_bits(arrived), stripe.parity_row_count)) {
     placed ^= repaired;
   }
   resolve_members(connection, stripe, placed);
@@ -310,10 +312,12 @@ std::optional<TimeoutResult> LossRecovery::begin_timeout(const Context& context,
     return TimeoutResult{};
   }
   const MemberMask placed = context.connection.writes.find_acknowledged_members(stripe.sequence);
-  // Parity has repaired the missing members. They are evidence once they have failed to turn up.
+  // Parity has repaired the missing members. They are evidence once they have failed to turn up. If
+  // most are missing, an ACK is the likelier loss.
   if (stripe.parity_row_count != 0 && stripe.outstanding != 0 &&
       (stripe.outstanding & ~placed) == 0 &&
-      (stripe.has_sibling || count_bits(stripe.planes) == 1) &&
+      ((stripe.has_sibling && 2 * count_bits(stripe.outstanding) <= count_bits(stripe.planes)) ||
+       count_bits(stripe.planes) == 1) &&
       !load.has_overflow_evidence(stripe)) {
     suspect_members(context, stripe_id, /*rtt_count=*/1);
     return TimeoutResult{.lost = declare_lost(context, stripe_id), .is_route_loss = true};
