@@ -60,6 +60,8 @@ With one all-gather a little later the stream would have been idle, and the iter
 ## Crashes
 
 At first only writes failed, as in other blocks. A host that crashed and restarted during a compute node then cost nothing. Now the crash ends its ranks, and their remaining writes are cancelled.
+The first version spared a rank with no write left, since only a write can fail a step. An independent check showed a job inside one dead host ending all its iterations. Such a rank now counts as one failed write,
+because the exit status, sweeps and users' scripts all test that count.
 
 ## htsim's triggers stay counters
 

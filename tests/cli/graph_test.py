@@ -197,6 +197,17 @@ class JobTest(GraphTestCase):
         self.assertEqual(failed_counts, [9, 0])
         self.assertEqual(summary["faults"][0]["failed_steps"], 1)
 
+    def test_a_crash_fails_a_job_that_has_no_write_left(self) -> None:
+        self.write_file("a.graph", format_graph(2, "all-reduce 1KiB slot 0", "compute 1ms after 1"))
+        for ranks_per_host, crash_time in ((1, "500us"), (2, "500us"), (2, "0us")):
+            job = format_job("a", f"ranks_per_host = {ranks_per_host}\nstart = '1us'")
+            fault = f"[[fault]]\ntarget = 'host'\nhost = 0\nkind = 'crash'\nat = '{crash_time}'"
+            summary = self.run_scenario(f"fabric.hosts = 2\n{job}{fault}", expected_status=1)
+            self.assertEqual(summary["steps"][0]["failed_writes"], ranks_per_host)
+            self.assertEqual(summary["traffic"][0]["graph"]["iteration_ns"]["failed"], 1)
+            self.assertEqual(summary["faults"][0]["failed_steps"], 1)
+            self.assertIsNone(summary["job_ns"])
+
     def test_a_pause_is_charged_on_the_critical_path(self) -> None:
         fault = "[[fault]]\ntarget = 'host'\nhost = 2\nkind = 'pause'\n"
         fault += "at = '100us'\nduration = '1ms'"

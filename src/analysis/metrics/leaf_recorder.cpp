@@ -184,6 +184,11 @@ void LeafRecorder::record_rank(RankRecord record) {
     }
   }
   if (record.crash_time != kNever) {
+    // Every reader of the results recognises a failed step by its failed writes.
+    if (!record.has_cancelled_write) {
+      ++chunk_.totals.blocks[record.traffic_block].outcome_counts.at(
+          static_cast<std::size_t>(WriteOutcome::kHostCrashed));
+    }
     const std::uint32_t host = context_.plan->get_members(record.traffic_block)[record.rank] /
                                context_.scenario->fabric.nics_per_host;
     for (const Fault* fault : select_faults(context_.scenario->faults, record.crash_time,

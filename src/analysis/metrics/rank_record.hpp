@@ -33,6 +33,7 @@ struct RankRecord {
   std::uint32_t rank = 0;
   std::uint64_t intra_host_size = 0;      // The bytes that it sent inside its host.
   Picoseconds crash_time = kNever;        // When a crash of its host ended it.
+  bool has_cancelled_write = false;       // By that crash.
   std::vector<RankIteration> iterations;  // Those that it started.
   // These two are empty unless TrafficPlan::records_nodes().
   std::vector<NodeTimes> nodes;                          // By iteration, then by node.
@@ -40,8 +41,8 @@ struct RankRecord {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(traffic_block, rank, intra_host_size, crash_time, iterations, nodes,
-            intra_host_deliveries);
+    archive(traffic_block, rank, intra_host_size, crash_time, has_cancelled_write, iterations,
+            nodes, intra_host_deliveries);
   }
 };
 

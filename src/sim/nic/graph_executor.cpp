@@ -94,15 +94,23 @@ void GraphExecutor::schedule_start(std::uint32_t traffic_block, Picoseconds read
 
 void GraphExecutor::handle_crash(Picoseconds now) {
   for (Rank& rank : ranks_) {
-    const Segment& segment = rank.segment;
-    if (rank.is_open && !rank.record.iterations.empty() &&
-        rank.released_write_count != segment.outgoing_end - segment.outgoing_begin &&
-        leaf_->environment->plan.get_config(segment.traffic_block).pattern ==
-            TrafficPattern::kGraph) {
-      rank.is_open = false;
-      --leaf_->progress.blocked_count;
-      rank.record.crash_time = now;
+    if (rank.is_open && !rank.record.iterations.empty()) {
+      crash_rank(rank, now);
     }
+  }
+}
+
+// A built-in collective fails only by its writes, like the other patterns.
+void GraphExecutor::crash_rank(Rank& rank, Picoseconds now) {
+  const Segment& segment = rank.segment;
+  if (leaf_->environment->plan.get_config(segment.traffic_block).pattern ==
+      TrafficPattern::kGraph) {
+    rank.is_open = false;
+    --leaf_->progress.blocked_count;
+    leaf_->progress.last_completion_time = std::max(leaf_->progress.last_completion_time, now);
+    rank.record.crash_time = now;
+    rank.record.has_cancelled_write =
+        rank.released_write_count != segment.outgoing_end - segment.outgoing_begin;
   }
 }
 
@@ -163,7 +171,12 @@ void GraphExecutor::handle_event(const Event& event, Picoseconds now) {
   const auto index = static_cast<std::uint32_t>(event.index);
   switch (event.kind) {
     case EventKind::kStart:
-      start_iteration(rank, now);
+      if (leaf_->environment->host_schedule.is_crashed(nic_, now)) {
+        crash_rank(rank, now);
+      }
+      if (rank.is_open) {
+        start_iteration(rank, now);
+      }
       break;
     case EventKind::kComputeEnd:
       leaf_->graph_work.ended_nodes.push_back(index);

@@ -25,8 +25,7 @@ class GraphExecutor {
   void start_step();
   // `ready_time`: when the predecessors of the block ended on this NIC.
   void schedule_start(std::uint32_t traffic_block, Picoseconds ready_time);
-  // A crash of the host ends each running rank of a job that has a write left to release. That
-  // write is cancelled, so the step fails.
+  // Ends each running rank of a job. One that starts while its host is crashed ends likewise.
   void handle_crash(Picoseconds now);
   // Abandons the ranks that have not ended. Requires that no event is pending.
   void cancel_ranks();
@@ -122,6 +121,7 @@ class GraphExecutor {
 
   [[nodiscard]] Rank& get_rank(std::uint32_t traffic_block);
   void add_event(const Rank& rank, Picoseconds time, EventKind kind, std::uint64_t index);
+  void crash_rank(Rank& rank, Picoseconds now);
   void handle_event(const Event& event, Picoseconds now);
 
   // Handles the ended nodes and everything that follows from them at `now`.

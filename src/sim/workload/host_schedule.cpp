@@ -66,6 +66,12 @@ std::span<const HostTransition> HostSchedule::get_transitions(NicId nic) const {
   return transitions_[nic / nics_per_host_];
 }
 
+bool HostSchedule::is_crashed(NicId nic, Picoseconds time) const {
+  const std::span<const HostTransition> transitions = get_transitions(nic);
+  const auto next = std::ranges::upper_bound(transitions, time, {}, &HostTransition::time);
+  return next != transitions.begin() && std::prev(next)->state == HostState::kCrashed;
+}
+
 std::uint32_t HostSchedule::get_restart_count(NicId nic, Picoseconds time) const {
   const std::span<const HostTransition> transitions = get_transitions(nic);
   const auto next = std::ranges::upper_bound(transitions, time, {}, &HostTransition::time);

@@ -26,6 +26,8 @@ class HostSchedule {
   // In time order. A host is running before its first transition.
   [[nodiscard]] std::span<const HostTransition> get_transitions(NicId nic) const;
 
+  [[nodiscard]] bool is_crashed(NicId nic, Picoseconds time) const;
+
   // Restarts of the host of `nic` up to and including `time`.
   [[nodiscard]] std::uint32_t get_restart_count(NicId nic, Picoseconds time) const;
 
