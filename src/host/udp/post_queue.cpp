@@ -16,6 +16,9 @@ constexpr std::uint32_t kMaxEntrySize = 2048 + sizeof(PackEntry);
 // sequence range holds without packs.
 constexpr std::uint32_t kMaxPackedCount = 1 << 15;
 
+// An idle connection frees a larger queue, or each of many peers could keep that of its longest burst.
+constexpr std::size_t kMaxIdleQueueSize = 64 << 10;
+
 }  // namespace
 
 void PostQueue::Extent::add_write(const spray_write& write) {
@@ -199,6 +202,10 @@ void PostQueue::handle_completion(const transport::Completion& completion, WallT
                       status == SPRAY_WRITE_TIMEOUT ? status : SPRAY_WRITE_FLUSHED);
       connection.is_in_error_state = true;
     }
+  }
+  if (connection.writes.is_empty() && connection.writes.get_memory_size() > kMaxIdleQueueSize) {
+    connection.writes = {};
+    connection.packs = {};
   }
   if (connection.packs.is_empty()) {
     connection.packed_extent = {};
