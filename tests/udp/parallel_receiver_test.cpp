@@ -70,12 +70,13 @@ class ParallelReceiverTest : public testing::Test {
 TEST_F(ParallelReceiverTest, HelpersPlaceALongMessageWithinItsRounds) {
   while (!run_round()) {
     ASSERT_FALSE(HasFailure());
+    parallel_receiver_.record_delivery(1 << 20);
   }
 }
 
 TEST_F(ParallelReceiverTest, ShortMessagesStayOnTheCallingThread) {
   for (int round = 0; round < 20; ++round) {
-    parallel_receiver_.record_delivery();
+    parallel_receiver_.record_delivery(memory_.size());
     ASSERT_FALSE(run_round());
   }
 }

@@ -617,7 +617,7 @@ void Driver::collect_completions() {
     }
     if (completions_.get_size() != earlier_count) {
       has_new_receive_completion_ = true;
-      parallel_receiver_.record_delivery();
+      parallel_receiver_.record_delivery(completion->size);
     }
   }
 }

@@ -35,6 +35,12 @@ void ParallelReceiver::Lane::copy_payloads() {
   placements.clear();
 }
 
+void ParallelReceiver::record_delivery(std::uint64_t size) {
+  if (size < kMinParallelMessageSize) {
+    undelivered_size_ = 0;
+  }
+}
+
 void ParallelReceiver::receive_planes(PlaneMask planes, const Handler& handle_datagrams) {
   if (planes == 0) {
     return;

@@ -25,8 +25,8 @@ class ParallelReceiver {
   // Follows BatchReceiver::poll_planes. Every payload is placed when it returns.
   void receive_planes(PlaneMask planes, const Handler& handle_datagrams);
 
-  // The application has a new receive completion.
-  void record_delivery() { undelivered_size_ = 0; }
+  // The application has a new receive completion, of a write of `size` bytes.
+  void record_delivery(std::uint64_t size);
 
   // For the handler. `payload` must stay valid until the handler's thread reads again.
   void place_payload(std::uint64_t address, std::span<const std::byte> payload);
@@ -60,7 +60,7 @@ class ParallelReceiver {
   std::uint32_t mtu_;
   std::vector<Lane> lanes_;
   std::size_t last_round_size_ = 0;
-  std::size_t undelivered_size_ = 0;  // Read since record_delivery.
+  std::size_t undelivered_size_ = 0;  // Read since the delivery of a short write.
   ByteTime serial_byte_time_{0};      // Of the fastest recent round on one thread.
   WallTime contention_end_ = WallTime::min();
 
