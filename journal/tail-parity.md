@@ -98,4 +98,4 @@ The rules that stay serve short writes and incasts, which get no rows. So the tr
 
 ## Not done
 
-The C API has no counter of rows. UDP sends no parity, and it was not measured there. A write that ends long before its NIC's backlog has none either, and rows do not cover a second trim of retransmissions.
+The C API has no counter of rows. UDP sends no parity, [which would not pay there](udp-small-messages.md#tail-parity-does-not-pay). A write that ends long before its NIC's backlog has none either, and rows do not cover a second trim of retransmissions.

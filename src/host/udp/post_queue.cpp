@@ -16,7 +16,8 @@ constexpr std::uint32_t kMaxEntrySize = 2048 + sizeof(PackEntry);
 // sequence range holds without packs.
 constexpr std::uint32_t kMaxPackedCount = 1 << 15;
 
-// An idle connection frees a larger queue, or each of many peers could keep that of its longest burst.
+// An idle connection frees a larger queue, or each of many peers could keep that of its longest
+// burst.
 constexpr std::size_t kMaxIdleQueueSize = 64 << 10;
 
 }  // namespace
