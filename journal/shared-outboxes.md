@@ -20,3 +20,6 @@ A replica or a log would read batches after their half is reused, so such epochs
 ## Measurements
 
 Two workers of two threads, 256 hosts, one run each: packing and sockets fell from 10.8% of a round to 1.2%, and the sent bytes from 77 MiB to 1.0.
+
+The main job with 512 hosts, release build, alternately: one process of 8 threads used 168, 171 and 175 s of CPU time, and four workers of 2 threads 182, 179 and 191 s, so 1.05 to 1.09 times as much. All had one digest.
+The machine's load was 45 on 32 cores, so the wall times (61, 50 and 43 s against 56, 49 and 44 s) say nothing about the target of 1.15.
