@@ -50,8 +50,8 @@ came out worse than without a profile: 10% more instructions in the AVX2 ports. 
 1.09, 0.84 and 0.86 of the time of 0.3.0, and with typical hardware 1.12, 0.85 and 0.92. The field job took 1.47 to 1.53 times as long as typical
 hardware, but only 1.21 to 1.28 times its CPU time. With smaller writes, the search for suspects ran 5 s on one thread. Nothing ran at full size.
 
-Before the last three rows of the first table, 14 cases of bench/speed took 1.3 to 3.1 times the CPU time of 9f93114 on one thread. The worst had the prefetcher's bug,
-a search for suspects (37% with 10% loss), parity of real bytes (over 15%), or page faults (a full fabric with one incast).
+On one thread of the loaded Zen 5, 14 cases of bench/speed take 1.02 to 2.6 times the CPU time of 9f93114, in one run each; step.toml takes 1.35 times. The worst are a full fabric
+with one incast (a third is page faults), 10% loss (37% is the search for suspects), real bytes (over 15% is parity) and a long incast, whose senders are too idle to be prefetched.
 
 ## What separates it from the roofline
 
