@@ -47,4 +47,5 @@ Milliseconds on an idle machine with 32 AMD EPYC cores, between namespaces with 
 Only the endpoints matter: rows that are the same design at 64 MiB differ by 10%. The first guess, that the segment size was the limit, came from a machine at a load of 30, where
 Gloo alone varied from 109 to 269 ms. Pinning the ranks to 8 of its cores made both slower, and no steadier.
 
-The better place for this is libspray, where MPI and NCCL would gain too: several receiving threads behind one address.
+The better place for this is libspray, where MPI and NCCL would gain too: several receiving threads behind one address. All figures here and in docs/pytorch.md precede
+its receive threads, so one endpoint deserves another measurement.
