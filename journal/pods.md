@@ -41,13 +41,22 @@ when the drop share exceeds a threshold, lowered the retransmissions but slowed 
 
 The cause was not traced. Writes that are shorter than a round trip meet no grant at all.
 
-## Not done
+## Since
 
-1. **Sharing the cores.** The leaves needed an arbiter that divides a known capacity, and so do the pods: each `LeafArbiter` reports its leaf's demand towards other pods to the first NIC of the pod,
-   and the `UplinkPacer` gets a second class for those peers.
-2. **Near and far peers.** `Profile::round_trip` is the longest, so a loss inside a pod is found later than it could be. `get_base_round_trip` should take a `Distance`.
-3. **Avoiding one core.** A sender can only leave the core's spine. The core belongs in the label, and then in the suspects' logs.
-4. **P3** is not judged where the cores limit the capacity: `SurvivingCapacity` and `BacklogTable` need the pods' cuts, which `compute_pod_capacities` gives.
-5. **Suspects.** An event has its departure time, so a brief fault on a long route misfits: a loss of 10 us in six planes confirmed ten NICs. Such rows, and all with entropy labels, stay candidates.
-   Each component should see an event at its own entry time.
-6. `drain` for spines and cores, and `delay` faults on core links in the ideal time.
+The transport now [shares and chooses the cores](core-sharing.md), P3 is judged with pods, and the ideal time counts `delay` faults of core links.
+
+The suspects keep one site for a spine's cores, and name the core afterwards from the labels of the events. A site for each core would have split the few events of a lossy link among 128 populations.
+campus.toml at 2,048 hosts confirms its 83 faults with all coordinates, and nothing else.
+
+An event has its departure time, so a brief fault on a long route misfits. At first every such row stayed a candidate. On 400 seeds from 10^12 + 10001:
+
+| Rows that are exempt from that rule | Lasting confirmed | Brief confirmed | Healthy; partial |
+| --- | ---: | ---: | ---: |
+| None (300 of the seeds) | 64.6% | 43.3% | 1; 2 |
+| All | 70.1% | 71.9% | 2; 10 |
+| Switches and links, with source routes | 62.1% | 66.7% | 1; 2 |
+| Those with an event inside one pod | 69.4% | 71.1% | 2; 2 |
+
+The last is kept, without NICs, hosts, and the planes and spines of entropy labels. Seven of the eight healthy rows on 900 later seeds were a spine whose links to all leaves of its pod were dead.
+
+Still open: each component should see an event at its own entry time, and `ComponentIndex` and the transport's routes have their own numbering of links.

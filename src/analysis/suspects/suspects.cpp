@@ -241,11 +241,15 @@ class SuspectFinder {
 
   // An event has the time of its departure, which on a route between pods is long before it reaches
   // the last links, so a brief fault that only such routes show does not fit the model. Nor do
-  // entropy labels, which select links twice, tell many of those from their plane or spine.
+  // entropy labels, which select links twice, tell many of those from their plane or spine. Brief
+  // faults of a leaf in all planes resemble a NIC's.
   [[nodiscard]] bool is_blurred_by_pods(const Assessment& assessment) const {
     constexpr int kMinRoundTripCount = 2;
     const FaultTarget target = components_.get_component(assessment.component).target;
     const bool has_spines = count_named_spines(scenario_) != 0;
+    const bool resembles_parts =
+        target == FaultTarget::kNic || target == FaultTarget::kHost ||
+        (!has_spines && (target == FaultTarget::kPlane || target == FaultTarget::kSpine));
     const auto is_in_one_pod = [&](EventId id) {
       const Route& route = table_.get_events()[id].route;
       return components_.get_topology().get_distance(route.source, route.destination) !=
@@ -253,8 +257,7 @@ class SuspectFinder {
     };
     const auto is_exact = [&](const Hypothesis& hypothesis) {
       return is_port_signal(hypothesis.population.signal) ||
-             ((has_spines || (target != FaultTarget::kPlane && target != FaultTarget::kSpine)) &&
-              std::ranges::any_of(hypothesis.events, is_in_one_pod)) ||
+             (!resembles_parts && std::ranges::any_of(hypothesis.events, is_in_one_pod)) ||
              (has_spines && hypothesis.intervals.back().end - hypothesis.intervals.front().begin >=
                                 kMinRoundTripCount * scenario_.fabric.get_unloaded_round_trip());
     };
