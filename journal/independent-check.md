@@ -79,3 +79,41 @@ The simulator's self-check caught the first two before the rows were judged, so 
 - The first judge of takeovers required a fault that was confirmed after the other side had finished. The first judge of forecasts counted a fault that started after the duration.
 - `strace -b execve` detaches at the first program's own start and exits with 0, so the store's first campaign reported results that were still being written.
 - A build with AddressSanitizer did not finish on the loaded machine. No campaign ran under a sanitizer.
+
+## Graphs, imports, packs and staging
+
+A later checker, a model that wrote none of these, used throwaway generators with their own judges, on one loaded machine and builds from 45f06197 on.
+
+| Check | Recorded | Violations |
+| --- | --- | --- |
+| Random GOAL and Chakra traces: start times, streams, bytes, iterations.csv, the ideal time, and equal files on threads and workers. Each is imported again with gzip, CRLF, comments and another rank order | 719 traces, a third with faults | `irequires`, below |
+| Random graph files with nested repeats, two jobs, pods, trees and failed writes | 762 runs, 699,000 nodes | 0 |
+| Four dependent jobs on workers, in each recovery mode | 12 runs with 47 kills, 25 pauses and 24 resumptions equal an undisturbed one | 0 |
+| Truncated and mutated inputs | 592 and 900; every truncation is refused, and none crashes | 0 |
+| Two channels beside the built-in ring, and a transpose beside its original, with every placement key | 149 scenarios each, equal bytes for each pair | 0 |
+| AICB imports beside 0.3.0's | 51. The bytes differ only by the 2 x `ga` transfers of a rank that 0.3.0 sent beyond the last virtual stage | 0 |
+| Bursts of up to 1,500 small overlapping writes in both directions, with rejections, since the checker's 8 outstanding writes form few packs | 3.8 million writes on UDP, some of 1 to 3 MB, at three MTUs and up to 20% loss, and 97,000 on `spray serve` | 0 |
+| `check_promises.py`, 17 checks, seeds from 1310001 | 281 runs on three builds, with no timeout: 411,000 successful writes, 733,000 sends of libfabric, 38 finished MPI jobs, 26 batch runs and 32 takeover runs | 0 |
+| `check_writes.py` from 1350001, `check_completion.py` from 1360001 | 120 and 300 seeds | 0 |
+
+| Find | State |
+| --- | --- |
+| The start node of a GOAL `irequires` came last in its program. Two sends with one tag swapped their receives, and a successor on the same CPU could start first | Fixed. The LAMMPS capture's time is unchanged |
+| A `[[fault_process]]` ended after one step period by default, so a graph of 100 s met no fault after its first instant, without a message | Fixed: beside a graph it requires `until` |
+| A broadcast or a reduce among m ranks of one host took (m - 1)/m of its root's time at `intra_host_rate` | Fixed. `intra_host_bytes` of a collective with a root stays too high: 8 times for a gather of 8 |
+| A rank without a further write outlived its host: a job inside one host reported 100 iterations after a crash in the fifth | Fixed by its author, and checked again |
+| `compute 10 us` was refused in a graph file, although a scenario accepts the space | Fixed |
+
+| Changed test | Review |
+| --- | --- |
+| Takeovers no longer excuse two equal sides; UDP starvation is no known issue; drains cover pods | Stricter. The checker's seeds with drains now draw other targets |
+| Failover between pods, PyTorch's weights, the AICB converter, the provider's protocol | Replaced with the same or more cases. PyTorch over MPI has no test now, and the protocol tests compare statuses, not libfabric's error numbers |
+| A pipeline with one long microbatch expects 16.5 ms a pass, not 18; a predicted pause has twice the bytes | They follow the 1F1B schedule and a doubled constant. The tolerances are unchanged |
+| The oracle skips a NIC whose only deadline is a health scan | It now shares that predicate with the engine, so it cannot find an error in it |
+| A healthy write's parity was at most 1%, and is now one row for 8 packets; a retransmission test turns parity off | Exact counts, but a looser limit, for a deliberate change |
+| The report's gray link has 64 hosts, not 32 | A fault test's workload, changed after it failed. It hides no regression: 32 hosts confirm the link in 17 of 20 seeds, before and after |
+| CTest runs `takeover_short`, with three fixed faults, in place of `takeover_run` | Less is run. `takeover_run` passed on 10 new seeds |
+| The identity of retransmitted and lost packets, and the defective transports, run without tail parity | The same assertions, but not on the default |
+| Two known issues have other seeds | As strict: the four seeds of consecutive failures are now an ordinary test |
+
+Wrong guesses: the executor and the packs looked riskiest, and gave no wrong time or byte. A third of the first runs crashed, in a copied binary that had an uncommitted experiment.
