@@ -91,3 +91,8 @@ Bounding only the block's own writes would cure the masked case, but would call 
 receiver, and a large `jitter` would still mask. Processor sharing over the real post times covers all three. It first ignored
 priority, and gave 4.86x for an incast that rightly yielded. A write's `max_gap` cannot give the
 stall, since another write of the connection may be placing, so the receiver of an incast tracks each connection.
+
+## Lasting dips of the recovery survey in 0.3.0
+
+With `link_delay` raised by 1, 2, 3 and 4 ns, 7 of the 17 that `summary.json` called broken stay so every time, so they are no chance dips. All seven are all-to-alls
+beside a failed leaf switch or NIC link, and six dip in the step's last 150 us.

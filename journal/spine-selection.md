@@ -125,3 +125,9 @@ the spine that lost them. Most that remain have one plane.
 
 With one plane and no trimming, the receiver takes a dead spine's losses for an overload, which then excuses them, so the spine can stay in use for 200 us. Probing a sample of the routes of such losses left the 26 misses
 at 26, and gained 0.2% of time. It was not kept.
+
+## Probes of a retired port
+
+The rotation subtracts the time that control packets took of the ports in use, and it counted the probes of a retired port too. Those delay no data, so the rotation drifted. Once it crossed a slot, the NIC repeated a spine and collided with a neighbor.
+At 25 Gbit/s, where a window of P3 has 15 slots, a ring beside a dead leaf then missed the promise about 250 us after the failure: in 4, 7 and 11 of 16 seeds with 8, 7 and 9 spines. Without those probes it misses in none.
+My first guesses, the spine weights and parity, were wrong: it also missed with too many routes for the weights, and with parity off.

@@ -136,9 +136,11 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
     has_stripe =
         stripe.header.destination != nic_.id || stripe.header.kind != PacketKind::kLossReport;
     if (has_stripe) {
-      nic_.ports.occupy_with_control(stripe.header.plane_mask,
-                                     count_bits(health_.get_usable_planes(nic_)), now,
-                                     profile.header_time);
+      // The probes of a retired port delay no data, and must not shift the rotation of the spines.
+      const PlaneMask usable_planes = health_.get_usable_planes(nic_);
+      nic_.ports.occupy_ports(stripe.header.plane_mask & ~usable_planes, now, profile.header_time);
+      nic_.ports.occupy_with_control(stripe.header.plane_mask & usable_planes,
+                                     count_bits(usable_planes), now, profile.header_time);
       nic_.counters.control_packets += count_bits(stripe.header.plane_mask);
     } else {
       health_.handle_link_packet(nic_, stripe.header, now);

@@ -121,6 +121,16 @@ fault = [{ target = "nic-link", nic = 6, plane = 3, kind = "down", at = "9us" }]
         self.assert_promise_holds(scenario, 2, 4, 5)
 
 
+class RetiredPortTest(FailoverTestCase):
+    def test_its_probes_do_not_shift_the_rotation_of_the_spines(self) -> None:
+        scenario = """
+fabric = { hosts = 32, nics_per_host = 2, nics_per_leaf = 8, link_rate = "25Gbps" }
+traffic = [{ pattern = "ring", size = "16MiB", placement = "random" }]
+fault = [{ target = "leaf", plane = 3, leaf = 0, kind = "down", at = "100us", duration = "400us", silent = true }]
+"""
+        self.assert_promise_holds(scenario, 5, 7, 10, 15)
+
+
 class SlowFailoverTest(FailoverTestCase):
     def test_uneven_all_to_all_beside_a_dead_leaf(self) -> None:
         scenario = UNEVEN_SIZES.replace("nic-link", "leaf")
