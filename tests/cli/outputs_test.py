@@ -71,6 +71,16 @@ class OutputsTest(CliTestCase):
         lost_packets = sum(fault["lost_packets"] for fault in summary["faults"])
         self.assertGreater(lost_packets, 0)
         self.assertEqual(packets["dropped"], lost_packets)
+
+    def test_parity_accounts_for_the_losses_without_a_retransmission(self) -> None:
+        self.compute_digest("job.toml")
+        summary = self.read_summary("last")
+        packets = summary["packets"]
+
+        extra_packets = packets["spurious"] + packets["trimmed"] + packets["dropped"]
+        self.assertIn(extra_packets - packets["retransmitted"], range(1, packets["parity"] + 1))
+        lost_packets = sum(fault["lost_packets"] for fault in summary["faults"])
+        self.assertEqual(packets["dropped"], lost_packets)
         self.assertGreater(summary["loss_repair_ns"]["count"], 0)
 
     def test_write_that_arrives_after_its_sender_crashed_is_shown_as_placed(self) -> None:

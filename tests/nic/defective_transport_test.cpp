@@ -148,12 +148,11 @@ class DefectiveTransportTest : public testing::TestWithParam<std::string> {
  protected:
   // Returns the self-check's message, or an empty string if every write succeeds.
   static std::string run_with_defect(Defect defect, Impairments impairments = {},
-                                     const std::string& size = "128KiB") {
+                                     const std::string& size = "128KiB", bool has_parity = true) {
     active_defect = defect;
-    // Parity would make a late packet a duplicate, which the impairments are to time.
     const Scenario scenario = parse_scenario(
-        kScenario,
-        {"job.payload=" + GetParam(), "traffic.0.size=" + size, "transport.tail_parity=false"});
+        kScenario, {"job.payload=" + GetParam(), "traffic.0.size=" + size,
+                    has_parity ? "transport.tail_parity=true" : "transport.tail_parity=false"});
     try {
       const auto records = TestNetwork<DefectiveEndpoint>(scenario, impairments).run_steps();
       EXPECT_EQ(std::ranges::count(records, WriteOutcome::kOk, &WriteRecord::outcome), 6);
@@ -198,9 +197,13 @@ TEST_P(DefectiveTransportTest, CatchesLateDuplicateInCompleteBuffer) {
 }
 
 TEST_P(DefectiveTransportTest, CatchesLateDuplicateInReusedBuffer) {
-  EXPECT_THAT(run_with_defect(Defect::kPlacedDuplicate,
-                              {.duplication_period = 3, .duplicate_delay = 100us}),
-              HasSubstr("a duplicate from an earlier step was placed"));
+  const Impairments impairments = {.duplication_period = 3, .duplicate_delay = 100us};
+  EXPECT_THAT(
+      run_with_defect(Defect::kPlacedDuplicate, impairments, "128KiB", /*has_parity=*/false),
+      HasSubstr("a duplicate from an earlier step was placed"));
+  // Parity repairs a packet that is only late, so that one is the first duplicate.
+  EXPECT_THAT(run_with_defect(Defect::kPlacedDuplicate, impairments),
+              HasSubstr("a duplicate was placed into a complete buffer"));
 }
 
 // The byte count is right, so only the coverage hash or the real bytes can tell.
