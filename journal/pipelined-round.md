@@ -168,3 +168,5 @@ So the gain on the same machines is small, and the target of 35 s is far. The fi
 recovered: the steal time had moved on, and the backoff delayed the next move.
 
 With two leaves a thread, the only steps are 8, 16 and 24 leaves, so relieving one machine costs another 50%. Try next: leaves of half the size, which also halves a replay's round; and a codec that is not a fifth of the busy time.
+
+The full-size run of 02504c5d on 32 machines, through its power loss, has the digest (80328fc71786fca0) and the writes.csv of the same program in one process.

@@ -35,8 +35,8 @@ class PacketTraces:
             self._sequences[key] = range(start, packet_counts[connection])
 
     @functools.cache
-    def _trace_connection(self, source: int, destination: int) -> dict[int, float]:
-        """The first arrival of each sequence number."""
+    def _trace_connection(self, source: int, destination: int) -> tuple[dict[int, float], list[float]]:
+        """The first arrival of each sequence number, and the arrivals of parity packets."""
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory, "trace.json")
             options = f"--src={source}", f"--dst={destination}", f"--output={path}", "--threads=1"
@@ -44,17 +44,24 @@ class PacketTraces:
             subprocess.run(command, capture_output=True, check=True, timeout=TRACE_TIMEOUT_SECONDS)
             events = json.loads(path.read_text())["traceEvents"]
         times: dict[int, float] = {}
+        parity_times: list[float] = []
         for event in events:
             details = event.get("args", {})
             if details.get("fate") == "delivered" and event["name"].startswith(("data", "repe")):
                 time = event["ts"] + event["dur"]
                 times[details["sequence"]] = min(times.get(details["sequence"], time), time)
-        return times
+            elif details.get("fate") == "delivered" and event["name"].startswith("parity"):
+                parity_times.append(event["ts"] + event["dur"])
+        return times, parity_times
 
     def list_placement_times(self, source: int, destination: int, last_time: float) -> list[float]:
         """Of the packets of the write that was placed at `last_time`, in sequence order. A
-        placement follows the arrival by the receiver's latency."""
-        arrivals = self._trace_connection(source, destination)
-        times = [arrivals[sequence] for sequence in self._sequences[source, destination, last_time]]
+        placement follows the arrival by the receiver's latency. A packet that never arrived is
+        repaired by the write's last parity packet."""
+        arrivals, parity_times = self._trace_connection(source, destination)
+        times = [
+            arrivals.get(sequence) or max(time for time in parity_times if time <= last_time)
+            for sequence in self._sequences[source, destination, last_time]
+        ]
         latency = last_time - max(times)
         return [min(time + latency, last_time) for time in times]

@@ -624,6 +624,22 @@ TEST(KnownIssueHeavyLossTest, WriteTakesAtMostTenTimesItsIdealTime) {
                           "completion_time");
 }
 
+// From seed 1000000100187. The NICs receive nothing while they wait for the crashed host.
+TEST(KnownIssueAnnouncementTest, FastFlapAtMostDoublesTheControlPackets) {
+  const std::string text = R"(
+    fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 2, link_delay = "100ns" }
+    transport = { timeout = "5ms" }
+    traffic = [{ pattern = "all-to-all", size = "16KiB" }]
+    fault = [{ target = "host", kind = "crash", host = 2 },
+             { target = "plane", kind = "flap", at = "50us", period = "20us", down_time = "1us" }])";
+  const auto count_control_packets = [&](const std::vector<std::string>& overrides) {
+    return record_run(parse_scenario(text, overrides)).totals.counters.control_packets;
+  };
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LE(count_control_packets({}), 2 * count_control_packets({"fault.1="})),
+      "count_control_packets");
+}
+
 TEST(RegressionTest, IdealTimeIsALowerBoundUnderDelayFaults) {
   for (const std::string seed : {"140659", "477372", "721908"}) {
     expect_no_violation_for_seed(seed);
