@@ -101,7 +101,7 @@ TEST_F(ProviderLossTest, SlowWriteDataDoesNotOvertakeReceiveOfLostMessage) {
     return fi_writedata(sender.endpoint, bytes.data(), size, nullptr, data, destination, 0, key,
                         nullptr);
   };
-  // Posts in quick succession can share a datagram, which would exceed the limit.
+  // Posts in quick succession can share a GSO batch, which would exceed the limit.
   ASSERT_EQ(post_write(bytes.size(), 1), 0);
   std::this_thread::sleep_for(10ms);
   ASSERT_EQ(fi_send(sender.endpoint, nullptr, 0, nullptr, destination, nullptr), 0);
