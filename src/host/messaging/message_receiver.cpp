@@ -124,7 +124,12 @@ void MessageReceiver::flush_receipts() {
 void MessageReceiver::flush_grants() {
   while (!matched_receives_.empty() && !context_.is_closing) {
     GrantedReceive& receive = matched_receives_.front();
-    receive.region = context_.endpoint.register_memory(receive.destination);
+    // A registration costs a round trip to a simulated cluster. Granted receives end in order, so
+    // consecutive empty ones share the region of the last.
+    const bool shares_region = receive.destination.empty() && !granted_receives_.empty() &&
+                               granted_receives_.back().destination.empty();
+    receive.region = shares_region ? std::move(granted_receives_.back().region)
+                                   : context_.endpoint.register_memory(receive.destination);
     ring_.queue_request({.kind = RecordKind::kGrant,
                          .id = receive.id,
                          .size = receive.destination.size(),
