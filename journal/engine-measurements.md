@@ -45,7 +45,7 @@ What paid was fewer events. I had assumed that the limits were needed for accura
 | 32 reported events for each switch and epoch, not 256 | 1.0 to 1.5 | 1.0 to 1.6 | 6.5 to 7.6 |
 | 32 for each link of a run with many, not 64. With 16 it confirms 651 of the 652, with 12 only 633 | | | 4.1 |
 | No second search for a component whose events' probabilities are unchanged, and hashes that ignore rounding errors | 0.9 | 0.9 | 40% fewer trials in later rounds |
-| The joined departures in one array | A join of 0.25 s takes about 0.18 | | |
+| The joined departures in one array. Reverted: its copy took a small lossy run over its limit of 120 MiB | A join of 0.25 s takes about 0.18 | | |
 
 To test the first, 600 survey seeds ran with logs 32 times sparser than usual. With 256, 64 and 32 events they confirmed 75.9%, 75.6% and 76.6% of the lasting faults, and 3 healthy rows each.
 The field job's search is still linear in its dead links and on one thread: about 30 s at full size, by extrapolation.

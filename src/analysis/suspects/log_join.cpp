@@ -27,7 +27,7 @@ struct Arrival {
 
 // The logged stripes in time order, with the arrivals of their members.
 struct MatchedStripes {
-  std::vector<Departure> departures;  // Copies, since each plane reads them in this order.
+  std::vector<const Departure*> departures;
   std::vector<std::uint32_t> first_arrival_indexes;
   std::vector<Arrival> arrivals;
 };
@@ -52,82 +52,76 @@ double compute_period(const Evidence& evidence, PacketLog LeafEvidence::*log) {
 
 // In a hash table of indexes into `departures`, the slot of `key`, or the empty one that it would
 // take.
-std::size_t find_slot(std::span<const std::uint32_t> slots, std::span<const Departure> departures,
-                      std::uint64_t key) {
+std::size_t find_slot(std::span<const std::uint32_t> slots,
+                      std::span<const Departure* const> departures, std::uint64_t key) {
   return probe_slots(static_cast<std::uint32_t>(mix_bits(key)), slots.size(),
                      [&](std::size_t slot) {
-                       return slots[slot] == kNoIndex || departures[slots[slot]].key == key;
+                       return slots[slot] == kNoIndex || departures[slots[slot]]->key == key;
                      });
 }
 
-std::vector<std::uint32_t> index_keys(std::span<const Departure> departures) {
+std::vector<std::uint32_t> index_keys(std::span<const Departure* const> departures) {
   std::vector<std::uint32_t> slots(3 * departures.size() + 1, kNoIndex);
   for (std::uint32_t index = 0; index < departures.size(); ++index) {
-    slots[find_slot(slots, departures, departures[index].key)] = index;
+    slots[find_slot(slots, departures, departures[index]->key)] = index;
   }
   return slots;
 }
 
-constexpr std::array kPacketLogs{&LeafEvidence::data_log, &LeafEvidence::control_log};
-
-// In time order, without those of a repeated header, whose receipts could be those of any of them.
-std::vector<Departure> list_unique_departures(const Evidence& evidence) {
-  std::vector<const Departure*> logged_departures;
-  for (const auto log : kPacketLogs) {
+MatchedStripes match_receipts(const Evidence& evidence) {
+  constexpr std::array kLogs{&LeafEvidence::data_log, &LeafEvidence::control_log};
+  MatchedStripes stripes;
+  for (const auto log : kLogs) {
     const std::uint64_t threshold = find_common_threshold(evidence, log);
     for (const auto& [leaf, leaf_evidence] : evidence) {
       for (const Departure& departure : (leaf_evidence.*log).departures) {
         if (PacketLog::get_hash(departure.key) < threshold) {
-          logged_departures.push_back(&departure);
+          stripes.departures.push_back(&departure);
         }
       }
     }
   }
-  std::ranges::sort(logged_departures, {}, [](const Departure* departure) {
+  std::ranges::sort(stripes.departures, {}, [](const Departure* departure) {
     return std::tie(departure->time, departure->key);
   });
-  std::vector<Departure> departures(logged_departures.size());
-  std::ranges::transform(logged_departures, departures.begin(),
-                         [](const Departure* departure) { return *departure; });
-  const std::vector<std::uint32_t> slots = index_keys(departures);
-  std::vector<bool> are_repeated(departures.size());
-  for (std::size_t index = 0; index < departures.size(); ++index) {
-    if (const std::uint32_t other = slots[find_slot(slots, departures, departures[index].key)];
+  // The receipts of a repeated header could be those of any of its departures.
+  const std::vector<std::uint32_t> all_slots = index_keys(stripes.departures);
+  std::vector<const Departure*> unique_departures;
+  std::vector<bool> are_repeated(stripes.departures.size());
+  for (std::size_t index = 0; index < stripes.departures.size(); ++index) {
+    if (const std::uint32_t other =
+            all_slots[find_slot(all_slots, stripes.departures, stripes.departures[index]->key)];
         other != index) {
       are_repeated[index] = are_repeated[other] = true;
     }
   }
-  std::erase_if(departures, [&](const Departure& departure) {
-    return are_repeated[&departure - departures.data()];
-  });
-  return departures;
-}
-
-MatchedStripes match_receipts(const Evidence& evidence) {
-  MatchedStripes stripes{list_unique_departures(evidence), {}, {}};
   std::uint32_t arrival_count = 0;
-  for (const Departure& departure : stripes.departures) {
-    stripes.first_arrival_indexes.push_back(arrival_count);
-    arrival_count += static_cast<std::uint32_t>(std::popcount(departure.planes));
+  for (std::size_t index = 0; index < stripes.departures.size(); ++index) {
+    if (!are_repeated[index]) {
+      unique_departures.push_back(stripes.departures[index]);
+      stripes.first_arrival_indexes.push_back(arrival_count);
+      arrival_count += static_cast<std::uint32_t>(std::popcount(stripes.departures[index]->planes));
+    }
   }
+  stripes.departures = std::move(unique_departures);
   const std::vector<std::uint32_t> slots = index_keys(stripes.departures);
   stripes.arrivals.resize(arrival_count);
 
   const auto add_receipt = [&](const Receipt& receipt) {
     const std::uint32_t index = slots[find_slot(slots, stripes.departures, receipt.key)];
-    if (index == kNoIndex || (stripes.departures[index].planes >> receipt.plane & 1) == 0) {
+    if (index == kNoIndex || (stripes.departures[index]->planes >> receipt.plane & 1) == 0) {
       return;
     }
     Arrival& arrival =
         stripes.arrivals[stripes.first_arrival_indexes[index] +
-                         get_member_index(stripes.departures[index].planes, receipt.plane)];
+                         get_member_index(stripes.departures[index]->planes, receipt.plane)];
     arrival.copy_count = static_cast<std::uint8_t>(std::min(arrival.copy_count + 1, UINT8_MAX));
     if (receipt.time < arrival.time) {
       arrival.time = receipt.time;
       arrival.marks = receipt.marks;
     }
   };
-  for (const auto log : kPacketLogs) {
+  for (const auto log : kLogs) {
     for (const auto& [leaf, leaf_evidence] : evidence) {
       std::ranges::for_each((leaf_evidence.*log).receipts, add_receipt);
     }
@@ -149,9 +143,9 @@ class PacketClassifier {
     log_.periods = {compute_period(evidence, &LeafEvidence::data_log),
                     compute_period(evidence, &LeafEvidence::control_log)};
     log_.stripes.reserve(stripes_.departures.size());
-    for (const Departure& departure : stripes_.departures) {
+    for (const Departure* departure : stripes_.departures) {
       log_.stripes.push_back(
-          {{departure.source, departure.destination, departure.spine}, departure.time});
+          {{departure->source, departure->destination, departure->spine}, departure->time});
     }
     for (const auto& [leaf, leaf_evidence] : evidence) {
       end_time_ = std::min(end_time_, leaf_evidence.end_time);
@@ -169,10 +163,10 @@ class PacketClassifier {
       packets.clear();
       packets.reserve(static_cast<std::size_t>(std::ranges::count_if(
           stripes_.departures,
-          [&](const Departure& departure) { return (departure.planes >> plane & 1) != 0; })));
+          [&](const Departure* departure) { return (departure->planes >> plane & 1) != 0; })));
       link_delays_.assign(components_.get_site_count(), -1.0);
       for (std::uint32_t index = 0; index < log_.stripes.size(); ++index) {
-        if ((stripes_.departures[index].planes >> plane & 1) != 0) {
+        if ((stripes_.departures[index]->planes >> plane & 1) != 0) {
           indexes.push_back(index);
           packets.push_back(make_passage(index, plane));
         }
@@ -203,7 +197,7 @@ class PacketClassifier {
 
   [[nodiscard]] const Arrival& get_arrival(std::uint32_t index, std::uint32_t plane) const {
     return stripes_.arrivals[stripes_.first_arrival_indexes[index] +
-                             get_member_index(stripes_.departures[index].planes, plane)];
+                             get_member_index(stripes_.departures[index]->planes, plane)];
   }
 
   // The shortest that it can be, if the link is one of several.
@@ -227,7 +221,7 @@ class PacketClassifier {
   }
 
   [[nodiscard]] PacketPassage make_passage(std::uint32_t index, std::uint32_t plane) {
-    const Departure& departure = stripes_.departures[index];
+    const Departure& departure = *stripes_.departures[index];
     const Arrival& arrival = get_arrival(index, plane);
     PacketPassage packet{.links = components_.list_links(log_.stripes[index].route),
                          .packet_class = static_cast<PacketClass>(departure.packet_class),
@@ -277,7 +271,7 @@ class PacketClassifier {
             /*is_doubtful=*/false, stripe.time, observation_time,
             static_cast<float>(is_data ? log_.periods.data : log_.periods.control),
             static_cast<float>(packet.excess_delay / 1000), passage_time - stripe.time,
-            stripes_.departures[index].core_code}});
+            stripes_.departures[index]->core_code}});
     };
     const PlaneMask bit = PlaneMask{1} << plane;
     stripe.unaffected[Signal::kPortDown] |= bit;

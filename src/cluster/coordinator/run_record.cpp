@@ -1,5 +1,7 @@
 #include "cluster/coordinator/run_record.hpp"
 
+#include <algorithm>
+
 #include "net/channel/authentication.hpp"
 
 namespace spray::cluster {
@@ -11,9 +13,17 @@ constexpr std::uint32_t kRunRecordVersion = 2;  // store/legacy_reader reads ver
 
 Bytes encode_run_record(const RunRecord& record) {
   const RunProgress& progress = record;
-  const Bytes body =
-      serialize_values(record.run_id, record.scenario_checksum, record.injected_faults, progress);
-  return serialize_values(kRunRecordVersion, get_build_id(), compute_checksum(body), body);
+  // The body can have tens of megabytes, so it is written in place, behind space for its header.
+  const auto serialize_header = [](ByteSpan body) {
+    return serialize_values(kRunRecordVersion, get_build_id(), compute_checksum(body),
+                            std::uint64_t{body.size()});
+  };
+  const std::size_t header_size = serialize_header({}).size();
+  Bytes bytes =
+      serialize_values(kRunRecordVersion, get_build_id(), std::uint64_t{0}, Bytes{}, record.run_id,
+                       record.scenario_checksum, record.injected_faults, progress);
+  std::ranges::copy(serialize_header(ByteSpan(bytes).subspan(header_size)), bytes.begin());
+  return bytes;
 }
 
 RunRecord decode_run_record(ByteSpan bytes) {
