@@ -3,7 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <csignal>
+#include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "host/attach/protocol.hpp"
@@ -196,6 +199,22 @@ TEST(ClockTest, CountsNoStopOfReceiver) {
   }
 }
 
+// Returns once every thread has stopped. The clock would count a sleep while the process still
+// runs.
+void stop_without_sleep(pid_t process_id) {
+  const auto is_stopped = [](const std::filesystem::directory_entry& thread) {
+    std::string line;
+    std::getline(std::ifstream(thread.path() / "stat"), line);
+    return line.find(") T ") != std::string::npos;
+  };
+  const std::string path = "/proc/" + std::to_string(process_id) + "/task";
+  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
+  kill(process_id, SIGSTOP);
+  while (!std::ranges::all_of(std::filesystem::directory_iterator(path), is_stopped)) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+  }
+}
+
 TEST(ClockTest, CountsNoStopOfSimulator) {
   const ServeProcess cluster("", {"--workers=2", "--worker-timeout=120s"});
   Host host(0, cluster.make_options("0"));
@@ -204,7 +223,7 @@ TEST(ClockTest, CountsNoStopOfSimulator) {
   wait_for_idle_time(host);
   for (const bool stops_gateway : {false, true}) {
     const std::chrono::nanoseconds start_time = host.endpoint.get_time();
-    kill(stops_gateway ? cluster.get_process_id() : cluster.get_worker_id(1), SIGSTOP);
+    stop_without_sleep(stops_gateway ? cluster.get_process_id() : cluster.get_worker_id(1));
     host.endpoint.post_write(write);
     std::this_thread::sleep_for(200ms);
     kill(stops_gateway ? cluster.get_process_id() : cluster.get_worker_id(1), SIGCONT);
