@@ -61,7 +61,7 @@ torch: configure-torch
 
 test-torch: configure-torch
 	cmake --build build-torch --parallel $(JOBS) --target spray_torch spray
-	ctest --test-dir build-torch/tests/torch --output-on-failure --parallel $(JOBS)
+	ctest --test-dir build-torch/tests/system/torch --output-on-failure --parallel $(JOBS)
 
 clean:
 	rm -rf build build-asan build-tsan build-lint build-baseline build-torch

@@ -90,3 +90,33 @@ function(spray_optimize_with_profile target)
                         -fprofile-partial-training -Wno-missing-profile -Wno-coverage-mismatch)
   endif()
 endfunction()
+
+# Adds a test <prefix>.<id> for each test method in the current directory's *_test.py files. CTest
+# lists them on start-up.
+function(spray_add_python_tests prefix)
+  find_package(Python3 REQUIRED COMPONENTS Interpreter)
+  set(discovery_script ${CMAKE_CURRENT_BINARY_DIR}/discover_tests.cmake)
+  string(
+    CONFIGURE
+      [[
+set(directory "@CMAKE_CURRENT_SOURCE_DIR@")
+set(python "@CMAKE_COMMAND@" -E env "SPRAY_PROGRAM=$<TARGET_FILE:spray>"
+           "PYTHONPATH=@PROJECT_SOURCE_DIR@/tests/support:@PROJECT_SOURCE_DIR@/tests/scenarios/runs"
+           "@Python3_EXECUTABLE@" -B)
+execute_process(COMMAND ${python} -m list_tests WORKING_DIRECTORY "${directory}"
+                OUTPUT_VARIABLE test_ids COMMAND_ERROR_IS_FATAL ANY)
+foreach(test_id ${test_ids})
+  add_test(@prefix@.${test_id} ${python} -m unittest ${test_id})
+  set_tests_properties(@prefix@.${test_id} PROPERTIES WORKING_DIRECTORY "${directory}" PROCESSORS 2
+                       SKIP_REGULAR_EXPRESSION "OK \\(skipped=1\\)")
+  # The longest start first, also in a build directory that has no earlier timings.
+  if(test_id MATCHES "^(cluster|durability|forecast|resume|serve)_")
+    set_tests_properties(@prefix@.${test_id} PROPERTIES COST 100)
+  endif()
+endforeach()
+]]
+      script_text
+    @ONLY)
+  file(GENERATE OUTPUT ${discovery_script} CONTENT "${script_text}")
+  set_property(DIRECTORY PROPERTY TEST_INCLUDE_FILES ${discovery_script})
+endfunction()

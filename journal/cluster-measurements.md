@@ -94,7 +94,7 @@ time. Wall time of three alternating runs, all with one digest:
 | An owner is killed | 72.3 s | 84.0 s | 75.2 s | 16, 19 and 9 s more than with checkpoints |
 | An owner falls silent | 82.5 s | 93.8 s | 88.8 s | 27, 29 and 23 s more |
 
-`tests/cli/cluster_campaign_test.py` gives each worker a network namespace and a host name. It applies 18 kinds of
+`tests/system/cli/cluster_campaign_test.py` gives each worker a network namespace and a host name. It applies 18 kinds of
 failure in a random order: kills, pauses, five kinds of partition, stalled links, refused connections, damaged and full
 disks, failures during a recovery and during a checkpoint, and the loss of the coordinator. CI runs it on 14 workers under
 each routing. In 12 further campaigns on 27 to 130 workers, with 216 failures and 684 epochs, every run

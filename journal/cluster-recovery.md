@@ -83,7 +83,7 @@ holder as a failed link.
 | Start the same plan again | Rejected: a permanent cut would use up the 30 attempts and fail the run. |
 | Report failed links | Chosen. With two unreachable holders, the vertex cover picks the owner, and its leaves move. It had been rejected earlier, because a run that needs the quarantined worker's memory would repeat the restore. A failure with an end that is already quarantined therefore forgets the copy. |
 
-`tests/cli/cluster_restore_test.py` drops only one owner's SYN packets. Before the change the run restarted from time 0;
+`tests/system/cli/cluster_restore_test.py` drops only one owner's SYN packets. Before the change the run restarted from time 0;
 now it quarantines that owner and continues from the checkpoint. With a single holder, the tie usually quarantines the holder,
 and the run still restarts from time 0.
 

@@ -82,7 +82,7 @@ Each version is its own file, and a worker lists the directory after it writes. 
 
 ## Checks
 
-The campaign in `tests/cli/cluster_takeover_test.py` passed 24 further seeds with 120 confirmed faults. Each fault is followed by a destroyed, killed, terminated or paused coordinator or by a power cut,
+The campaign in `tests/system/cli/cluster_takeover_test.py` passed 24 further seeds with 120 confirmed faults. Each fault is followed by a destroyed, killed, terminated or paused coordinator or by a power cut,
 and in 60% of the cases by a worker with an old or empty disk. In a partition that left the old coordinator one worker of three, it refused both injections and exited; its successor's files equalled one process's.
 
 Two mistakes showed only in such runs. Saving the epoch at once also saved the writer's state, which cut a foreign row from writes.csv before the check that should have reported it; the epoch now waits for the next checkpoint,

@@ -75,7 +75,7 @@ A bound on step time, 1.02 of the healthy 334.8 us, replaced the expected failur
 
 ### The suspects' tests
 
-`assert_exact_diagnosis` accepts a group of any size, so a model could pass by listing more candidates. It has not, overall. In the 201 runs of `suspects_miss_test.py`, with 574 faults:
+`assert_exact_diagnosis` accepts a group of any size, so a model could pass by listing more candidates. It has not, overall. In the 201 runs of `diagnosis_test.py`, with 574 faults:
 
 | | 0.3.0 | The first likelihood model |
 | --- | --: | --: |

@@ -15,7 +15,7 @@ The promises were listed from the README and docs/, and the judge tests those se
 | How to see that a success came after the placement | Compare timestamps of two processes; ask the receiver afterwards; map the receiver's region into the sender | The mapping. Timestamps only bound the time, and a later look misses an early success. The file also survives SIGKILL |
 | How to reuse targets | Credits over a reverse connection; a range for each write, which the receiver overwrites at the delivery | The second. Credits would fail along with the connection under test |
 | How to cut a process off | A TCP proxy; nftables in a user namespace | nftables: it stalls TCP as a partition does, and works for UDP. Where it is unavailable, those faults are left out |
-| Corrupt UDP datagrams | An nftables rule that rewrites a payload byte | The kernel refuses that rule in a user namespace, so it was dropped. The relay of `tests/udp` covers corruption |
+| Corrupt UDP datagrams | An nftables rule that rewrites a payload byte | The kernel refuses that rule in a user namespace, so it was dropped. The relay of `tests/system/udp` covers corruption |
 | Assertions on a loaded machine | Deadlines; two kinds of check | A check either allows no error and has 150 s timeouts, or allows errors and repeats rounds until one is clean |
 
 ## Does it find defects?

@@ -7,7 +7,7 @@ The outside check found one hang in a campaign of 8 jobs on `spray serve`: a wor
 
 A rollback fails every rank's writes at once. Open MPI stores the error of an `MPI_Isend` in its request, and `mpi_check` probes before it waits for its requests.
 So each rank knew of the failure, and the provider answered each `FI_PEEK` with `FI_ENOMSG` for ever. The seed does not fix the moment of the fault, and that run left no stacks.
-`tests/mpi/mpi_lost_send.cpp` forces the order: it posts while a worker is stopped, and the test then kills the worker. On the earlier provider the probe and the receive hang with the
+`tests/system/mpi/mpi_lost_send.cpp` forces the order: it posts while a worker is stopped, and the test then kills the worker. On the earlier provider the probe and the receive hang with the
 same empty log, and the injected send crashes at the same address.
 
 The wildcard probe was one of four ways to wait for a message that cannot come:

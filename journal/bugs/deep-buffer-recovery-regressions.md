@@ -61,4 +61,4 @@ The cost: one of 400 jobs with a flapping NIC has P4 `broken` in 25 of 42 seeds 
 A later check confirmed that: 17 of them are at 3.05 to 3.08 times the fair share and the worst at 10.1. In 0.2.0 all 42 are `broken`.
 It is open: `KnownIssueFlappingNicTest.test_incast_into_a_flapping_nic_behind_deep_buffers_holds_p4`.
 
-Test: `test_uneven_writes_beside_a_slow_plane_with_deep_buffers` in `cli/incast_miss_test.py`.
+Test: `test_uneven_writes_beside_a_slow_plane_with_deep_buffers` in `scenarios/runs/incast_test.py`.

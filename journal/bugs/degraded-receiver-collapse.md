@@ -12,4 +12,4 @@ Found by independent tests of incasts.
 - **The long write.** Every ACK came after its stripe's record was gone, and most reported duplicates, which did not raise the timers. Now any late ACK does, if the NIC has had no sample for a loss timeout: 131 ms, 1.35 times the wire time.
 - **The slow ACKs.** Replies to probes kept the port's backlog above the bound for ACKs. With [one packet of each kind for each peer](requests-starve-slow-link.md) the incast takes 0.9 ms instead of 60.
 - **What failed.** Doubling the timers, instead of raising them by a quarter, made 12 of 600 jobs with mixed faults over 1.3 times slower, against 2.
-- **Tests.** `SlowDegradedReceiverTest` in `cli/incast_miss_test.py`.
+- **Tests.** `SlowDegradedReceiverTest` in `scenarios/runs/incast_test.py`.

@@ -1,7 +1,7 @@
 # Throughput stayed below 85% for over 200 us after one failure (partly fixed)
 
 Found by the project's own surveys and an independent test of failover: `failover/leaf-down-all-to-all`, `failover/link-down-uneven-all-to-all`, `failover/plane-down-main-job-512`.
-That test also found most of the causes below, and had trial patches against 0.2.0. The tests are in `cli/failover_miss_test.py` unless named.
+That test also found most of the causes below, and had trial patches against 0.2.0. The tests are in `scenarios/runs/failover_test.py` unless named.
 
 ## Dead plane under the main job: the posting order
 

@@ -43,7 +43,7 @@ the long writes' first burst trimmed both a packet and its immediate repeat, and
 The constants were chosen on those seeds. The final code counts only whole short writes for the headroom, so that the ends of an all-to-all's writes cause none.
 On new seeds it gains much less: 20 instead of 35 of 200 mixes, of which 11 held before, and 15 instead of 36 of 40. Such steps take 0.9% longer, at worst 4%.
 
-Tests: `MixedIncastTest.LongWriteLeavesRoomForShortOnes` and `ShortWritesBesideALongOneFinishInTime`. Expected failure: `test_lone_packets_beside_eight_long_writes` in `cli/incast_miss_test.py`.
+Tests: `MixedIncastTest.LongWriteLeavesRoomForShortOnes` and `ShortWritesBesideALongOneFinishInTime`. Expected failure: `test_lone_packets_beside_eight_long_writes` in `scenarios/runs/incast_test.py`.
 
 ## Tiny first writes waited behind the next write's burst (partly fixed)
 

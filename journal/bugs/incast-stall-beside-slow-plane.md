@@ -44,4 +44,4 @@ An independent test of the change found two.
 - An overtaken reply did not end its plane's run of symptoms. If the other plane died later, a write took two of the slow round trips instead of one. The reply now counts as a delivery.
   The first guess, that a slow answer passed for the overtaking one, was wrong: three rules against that changed nothing.
 
-Tests: `DegradedPlaneIncastTest` and `DegradedReceiverTest` in `cli/incast_miss_test.py`.
+Tests: `DegradedPlaneIncastTest` and `DegradedReceiverTest` in `scenarios/runs/incast_test.py`.

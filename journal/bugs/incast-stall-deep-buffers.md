@@ -29,4 +29,4 @@ In 150 small collectives with buffers of up to 8 MiB, steps take 0.1% longer, at
 Without that bound, 5 of the 64 runs are `broken`. With it, 6 of 130 further runs were `broken`, all with 8 or 64 MiB, and with stalls of up to 3.3 ms; another has 5.2 ms. One round trip at the line rate is already over 40 packets on most of those fabrics,
 so only a start below the line rate would bound the queue, and that would delay every lone write.
 
-Tests: `SlowDeepBufferIncastTest` in `cli/incast_miss_test.py`. `DegradedReceiverTest.test_lone_write_behind_deep_buffers_succeeds`. Expected failures: both `SlowKnownIssueIncastTest.test_first_burst_*`.
+Tests: `SlowDeepBufferIncastTest` in `scenarios/runs/incast_test.py`. `DegradedReceiverTest.test_lone_write_behind_deep_buffers_succeeds`. Expected failures: both `SlowKnownIssueIncastTest.test_first_burst_*`.

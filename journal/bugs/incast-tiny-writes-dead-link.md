@@ -8,4 +8,4 @@ The likely cause is that a lone lost packet has no later one to reveal it, and w
 Of 40 random incasts of 16 B to 8 KiB with that fault, 28 are `broken`: all 25 with 8 MiB buffers, at up to 6.1 times the fair share, and 3 of 15 with 128 KiB, at up to 3.3.
 That fits the timers: behind a deep buffer the first query waits for 3 R, and the reply and the retransmission take one R each.
 
-Expected failure: `SlowKnownIssueIncastTest.test_tiny_writes_beside_a_dead_link_of_the_receiver` in `cli/incast_miss_test.py`.
+Expected failure: `SlowKnownIssueIncastTest.test_tiny_writes_beside_a_dead_link_of_the_receiver` in `scenarios/runs/incast_test.py`.

@@ -28,4 +28,4 @@ A separate fluid model gave their worst p99 over that of a max-min allocation on
   With the mean rates as the upper bound too, 30 of the first 46 stayed `broken`; with three times those, a test of the stalls and a narrower filter of faults, 13.
 - **Cost.** In a job with several blocks, 48 bytes during a step for each write from an incast's sender or into its receiver's leaf. The 320 jobs took 3% longer, in one pass.
 - **Open.** The four false `broken` above, and traffic on a sender's uplinks of which no leaf keeps a record: `KnownIssueIncastVerdictTest`.
-- **Tests.** `IncastVerdictTest` in `cli/incast_miss_test.py`, and `cli/incast_contention_test.py`.
+- **Tests.** `IncastVerdictTest` in `scenarios/runs/incast_test.py`, and `cli/incast_contention_test.py`.

@@ -6,4 +6,4 @@ Script: `v2-transport-deferred-write-slows-healthy-step`. Found by an independen
 - **Cause.** A heavier connection has one turn a round while an all-to-all is being posted. Each all-to-all began that anew, which left it no time to catch up.
 - **Fix.** Only the first all-to-all since the NIC was idle defers it. The tester proposed that.
 - **Cost that remains.** A step of a 1 MiB permutation and one all-to-all of 32 x 64 KiB takes 67 us, not 52. That is the worst of 72 combinations of sizes, of which 7 are 8 to 28% slower.
-- **Test.** `DeferredWriteTest` in `cli/failover_miss_test.py`.
+- **Test.** `DeferredWriteTest` in `scenarios/runs/failover_test.py`.

@@ -5,4 +5,4 @@
 - **Cause.** The fix in bug-user-file-in-cluster-directory.md wrongly took a marked directory without `record` for unused. Separately, every name that contained `.leaf` counted as an image.
 - **Fix.** Without `--overwrite`, a marked directory is refused if it has `state` or any name of a coordinator's. Images and spooled results must have hexadecimal ids and the exact extension.
 - **Not changed.** `--overwrite` still follows a link named `state`, and removes images there whichever run wrote them.
-- **Tests.** `test_a_marked_cluster_directory_needs_overwrite_for_any_removal` and `test_overwrite_keeps_state_files_whose_names_resemble_images` in tests/cli/user_files_test.py.
+- **Tests.** `test_a_marked_cluster_directory_needs_overwrite_for_any_removal` and `test_overwrite_keeps_state_files_whose_names_resemble_images` in tests/system/cli/user_files_test.py.

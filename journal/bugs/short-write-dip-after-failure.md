@@ -21,4 +21,4 @@ On those seeds a step is 0.3% shorter in the mean, and at worst 1% longer.
 **What failed.** The unused shares had been the headroom of an incast beside a long write: without the restoration on a trim, 17 instead of 7 of 40 such incasts were `broken`.
 Applying the rule to the remainder of any write, not only to short writes, gave 3 instead of 1 misses in 20 uneven all-to-alls beside a dead link.
 
-Tests: `SlowShortWriteTest` in `cli/failover_miss_test.py`. The remaining misses were not traced; `SlowKnownIssueShortWriteTest` has one.
+Tests: `SlowShortWriteTest` in `scenarios/runs/failover_test.py`. The remaining misses were not traced; `SlowKnownIssueShortWriteTest` has one.

@@ -10,4 +10,4 @@
 - **Narrower rules that failed.** Only while the round-trip peak is below the loss deadline, or the latest ACK was timely: the queue has overflowed by then. At most half a buffer in flight: 6 slower runs and 8 newly `broken`.
 - **Fix.** The window grows by one packet with each short one that is acknowledged without a queue, and shrinks by four with each other. A degraded receiver returns few ACKs, so it never grows there.
   20,000 writes of 8 bytes take 66 us instead of 217, 2.95 times the fair share. 40 random streams, half of them into degraded receivers, take 0.93 of their time and none is slower; on 40 new seeds 0.95, at worst 1.16. Growth by two gained less: 0.96.
-- **Tests.** `DegradedReceiverTest.test_short_writes_do_not_overrun_the_receiver` and `TinyWriteTest`, in `cli/incast_miss_test.py`.
+- **Tests.** `DegradedReceiverTest.test_short_writes_do_not_overrun_the_receiver` and `TinyWriteTest`, in `scenarios/runs/incast_test.py`.

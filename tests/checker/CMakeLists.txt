@@ -5,7 +5,7 @@ add_executable(recording_client recording_client.cpp)
 target_link_libraries(recording_client PRIVATE spray::spray Threads::Threads)
 
 if(TARGET spray-fi)
-  add_executable(fabric_client fabric_client.cpp ../provider/fabric_node.cpp)
+  add_executable(fabric_client fabric_client.cpp ../system/provider/fabric_node.cpp)
   target_include_directories(fabric_client PRIVATE ..)
   target_link_libraries(fabric_client PRIVATE spray_backend GTest::gtest ${SPRAY_FABRIC_LIBRARY})
   target_compile_definitions(fabric_client

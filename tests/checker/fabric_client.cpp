@@ -23,7 +23,7 @@
 #include <thread>
 
 #include "base/error.hpp"
-#include "provider/fabric_node.hpp"
+#include "system/provider/fabric_node.hpp"
 
 namespace spray::test {
 namespace {

@@ -120,7 +120,7 @@ class FabricLoad:
 
 
 class MpiLoad:
-    """The ranks of tests/mpi/mpi_check.cpp, which verify every element that they receive."""
+    """The ranks of tests/system/mpi/mpi_check.cpp, which verify every element that they receive."""
 
     def __init__(self, bed: TestBed, get_variables: VariableSource) -> None:
         self._bed = bed

@@ -1,0 +1,1 @@
+spray_add_python_tests(cli)

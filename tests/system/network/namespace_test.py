@@ -1,0 +1,259 @@
+"""Real programs between two network namespaces, with four planes of MTU 1500."""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+
+from host_pair import can_create_namespaces, create_host_pair
+
+BUILD_DIRECTORY = Path(os.environ["SPRAY_BUILD_DIRECTORY"])
+PROGRAM = str(BUILD_DIRECTORY / "bin" / "spray")
+TIMEOUT = 120
+
+
+@unittest.skipUnless(can_create_namespaces(), "needs root, namespaces, ethtool, ip and nft")
+class NamespaceTestCase(unittest.TestCase):
+    has_offload = False
+
+    def setUp(self) -> None:
+        hosts = create_host_pair(4, has_offload=self.has_offload)
+        self.client, self.server = self.enterContext(hosts)
+
+    def wait_until(self, is_done: Callable[[], bool]) -> None:
+        deadline = time.monotonic() + TIMEOUT
+        while not is_done():
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
+
+    def wait_for_exit(self, process: subprocess.Popen[str], expected_status: int = 0) -> str:
+        output = process.communicate(timeout=TIMEOUT)[0]
+        self.assertEqual(process.returncode, expected_status, output)
+        return output
+
+    def start_perf_server(self, port: int = 7471) -> subprocess.Popen[str]:
+        address = f"{self.server.get_address()}:{port}"
+        return self.server.start_program(
+            PROGRAM, "perf", "--listen", address, variables={"SPRAY_PORT": "7500"}
+        )
+
+    def start_perf_client(
+        self, *options: str, port: int = 7471, timeout_ms: int = 30_000
+    ) -> subprocess.Popen[str]:
+        address = f"{self.server.get_address()}:{port}"
+        return self.client.start_program(
+            *(PROGRAM, "perf", "--connect", address, *options),
+            variables={"SPRAY_TIMEOUT_MS": str(timeout_ms)},
+        )
+
+    def get_received_packet_count(self, plane: int) -> int:
+        return int(self.server.run_tool(f"cat /sys/class/net/plane{plane}/statistics/rx_packets"))
+
+    def wait_for_traffic(self, plane: int) -> None:
+        self.wait_until(lambda: self.get_received_packet_count(plane) > 200)
+
+    def impair_planes(self) -> None:
+        """Plane 1 loses 2% and plane 2 everything, in both directions and with no link signal."""
+        for host in (self.client, self.server):
+            host.drop_packets(1, 2)
+            host.drop_packets(2, 100)
+
+
+class PlaneFaultTest(NamespaceTestCase):
+    def check_transfer(self, inject_fault: Callable[[], object]) -> None:
+        server_process = self.start_perf_server()
+        sizes = ("--size=1MiB", "--size=100", "--size=70001")
+        client_process = self.start_perf_client(*sizes, "--duration=500ms", "--verify")
+        self.wait_for_traffic(2)
+        # The pause makes the faults begin during the transfer, however quick that is.
+        client_process.send_signal(signal.SIGSTOP)
+        inject_fault()
+        client_process.send_signal(signal.SIGCONT)
+        output = self.wait_for_exit(client_process)
+        self.wait_for_exit(server_process)
+        self.assertIn("The receiver verified every byte.", output)
+        self.assertNotIn(" 0 retransmitted", output)
+
+    def test_loss_on_one_plane_and_silent_cut_of_another(self) -> None:
+        self.check_transfer(self.impair_planes)
+
+    def test_link_down(self) -> None:
+        self.check_transfer(lambda: self.client.run_tool("ip link set plane3 down"))
+
+
+class PathMtuTest(NamespaceTestCase):
+    has_offload = True
+
+    def set_route_mtu(self, mtu: int) -> None:
+        for plane in range(4):
+            route = f"{self.server.get_address(plane)} dev plane{plane} mtu {mtu}"
+            self.client.run_tool(f"ip route replace {route}")
+
+    def wait_for_datagrams(self, name: str, condition: str) -> None:
+        self.server.add_filter_rule(f"udp dport 7500 {condition} counter comment {name}")
+        pattern = re.compile(rf'packets [1-9]\d* bytes \d+ comment "{name}"')
+        self.wait_until(lambda: bool(pattern.search(self.server.run_tool("nft list ruleset"))))
+
+    def test_narrow_route_is_named_and_gets_no_ip_fragments(self) -> None:
+        self.set_route_mtu(1280)
+        server_process = self.start_perf_server()
+        client_process = self.start_perf_client("--size=1000001", "--iterations=20", "--verify")
+
+        output = self.wait_for_exit(client_process)
+
+        self.wait_for_exit(server_process)
+        self.assertEqual(output.count("has an MTU of 1280"), 1)
+        self.assertRegex(self.client.run_tool("nstat -asz IpFragCreates"), r"IpFragCreates +0 ")
+
+    def test_offload_returns_after_a_dip(self) -> None:
+        self.start_perf_server()
+        self.start_perf_client("--size=1MiB", "--duration=100s")
+        self.wait_for_traffic(0)
+        kind = "@th,192,8"  # The byte after the UDP header and the envelope.
+        self.set_route_mtu(1280)
+        self.wait_for_datagrams("fragments", f"{kind} 1")
+        self.set_route_mtu(1500)
+        self.wait_for_datagrams("offloaded", f"{kind} 0 meta length > 10000")
+
+
+class SlowOutageTest(NamespaceTestCase):
+    def test_outage_below_the_timeout_that_removes_the_neighbor_entries(self) -> None:
+        server_process = self.start_perf_server()
+        options = ("--size=1MiB", "--duration=1s", "--verify")
+        client_process = self.start_perf_client(*options, timeout_ms=5000)
+        self.wait_for_traffic(0)
+        client_process.send_signal(signal.SIGSTOP)
+        self.server.run_tool("nft add table netdev outage")
+        for plane in range(4):
+            hook = f"type filter hook ingress device plane{plane} priority 0 ; policy drop ;"
+            self.server.run_tool(f"nft add chain netdev outage plane{plane} {{ {hook} }}")
+        self.client.run_tool("ip neighbor flush all")
+        client_process.send_signal(signal.SIGCONT)
+        time.sleep(4.5)
+        self.server.run_tool("nft delete table netdev outage")
+
+        self.assertIn("The receiver verified every byte.", self.wait_for_exit(client_process))
+        self.wait_for_exit(server_process)
+
+
+class ReceiverKillTest(NamespaceTestCase):
+    def start_transfer_and_kill_receiver(self) -> subprocess.Popen[str]:
+        server_process = self.start_perf_server()
+        client_process = self.start_perf_client("--size=1MiB", "--duration=100s", timeout_ms=2000)
+        self.wait_for_traffic(0)
+        server_process.kill()
+        server_process.wait(TIMEOUT)
+        return client_process
+
+    def check_failure(self, client_process: subprocess.Popen[str]) -> None:
+        self.assertIn("failed: timeout", self.wait_for_exit(client_process, expected_status=1))
+
+    def test_kill(self) -> None:
+        self.check_failure(self.start_transfer_and_kill_receiver())
+
+    def test_kill_and_restart_on_same_udp_ports(self) -> None:
+        old_client_process = self.start_transfer_and_kill_receiver()
+        server_process = self.start_perf_server(port=7472)
+        client_process = self.start_perf_client("--size=1MiB", "--verify", port=7472)
+        self.check_failure(old_client_process)
+        self.wait_for_exit(client_process)
+        self.wait_for_exit(server_process)
+
+
+@unittest.skipUnless(shutil.which("fi_pingpong"), "needs fi_pingpong, from libfabric-bin")
+class ServeAddressTest(NamespaceTestCase):
+    def test_a_wildcard_address_is_announced_as_the_host_name(self) -> None:
+        scenario = Path(__file__).resolve().parents[3] / "scenarios/serve.toml"
+        process = self.server.start_program(
+            *(PROGRAM, "serve", str(scenario), "--listen=0.0.0.0:7000", "--workers=1"),
+            variables={"SPRAY_TOKEN": "test-secret"},
+        )
+        assert process.stdout is not None
+
+        line = next(line for line in process.stdout if line.startswith("SPRAY_CLUSTER="))
+        process.terminate()
+
+        self.assertEqual(line, f"SPRAY_CLUSTER={os.uname().nodename}:7000\n")
+        self.wait_for_exit(process)
+
+
+class SlowLibfabricClientTest(NamespaceTestCase):
+    def test_completions_keep_their_meaning_and_order_with_loss(self) -> None:
+        self.client.run_tool("ethtool -K lo tx-udp-segmentation off")
+        self.client.add_filter_rule("iifname lo numgen random mod 100 < 2 counter drop")
+        process = self.client.start_program(
+            str(BUILD_DIRECTORY / "bin" / "provider_test"),
+            "--gtest_filter=ProviderCompletionTest.*:*LosesNoMessage*",
+        )
+        self.assertIn("PASSED  ] 8 tests", self.wait_for_exit(process))
+        self.assertNotIn("packets 0 ", self.client.run_tool("nft list table ip faults"))
+
+    def test_long_names_of_three_ipv6_addresses(self) -> None:
+        addresses = ["fd00:" + ":".join([str(number) * 4] * 7) for number in (1, 2, 3)]
+        for address in addresses:
+            self.client.run_tool(f"ip address add {address} dev lo nodad")
+        process = self.client.start_program(
+            str(BUILD_DIRECTORY / "bin" / "provider_test"),
+            "--gtest_filter=*FindsServerByNodeAndService:*DeliversSmallAndLarge*",
+            variables={"SPRAY_ADDRESSES": ",".join(addresses)},
+        )
+        self.assertIn("PASSED  ] 2 tests", self.wait_for_exit(process))
+
+    def test_pingpong_checks_data_over_impaired_planes(self) -> None:
+        self.impair_planes()
+        command = "fi_pingpong -p spray -e rdm -c".split()
+        variables = {"FI_PROVIDER_PATH": str(BUILD_DIRECTORY / "lib")}
+        server_process = self.server.start_program(*command, variables=variables)
+        self.wait_until(lambda: self.server.is_listening(47592))
+        client_process = self.client.start_program(
+            *command, self.server.get_address(), variables=variables
+        )
+        self.assertRegex(self.wait_for_exit(client_process), r"\n1m +10 +=10 ")
+        self.wait_for_exit(server_process)
+
+
+class UdpBottleneckTestCase(NamespaceTestCase):
+    """In each step of the incast, 128 senders need less than a second of the bottleneck."""
+
+    incast_arguments: tuple[str, str]  # The sender count, and the total MiB of a step.
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.client.run_tool("ip link set lo mtu 1500")
+        self.client.run_tool("tc qdisc add dev lo root tbf rate 10mbit burst 32k limit 256k")
+        process = self.client.start_program(
+            *(str(BUILD_DIRECTORY / "bin" / "udp_incast"), "spray", *self.incast_arguments),
+            variables={"SPRAY_ADDRESSES": "127.0.0.1"},
+        )
+        self.output = process.communicate(timeout=TIMEOUT)[0]
+        self.assertIn(" failures;", self.output)
+
+
+class SlowUdpBottleneckTest(UdpBottleneckTestCase):
+    incast_arguments = ("128", "1")
+
+    def test_incast_through_a_slow_port(self) -> None:
+        self.assertIn("; 0 failures;", self.output)
+
+
+class SlowUdpCollapseTest(UdpBottleneckTestCase):
+    """The senders' queries and probes alone could fill the port."""
+
+    incast_arguments = ("384", "3")
+
+    def test_incast_through_a_slow_port(self) -> None:
+        self.assertIn("; 0 failures;", self.output)
+
+
+class SlowUdpStarvationTest(UdpBottleneckTestCase):
+    """Most senders' first packets are all dropped, so the receiver sees only their queries."""
+
+    incast_arguments = ("768", "6")
+
+    def test_incast_through_a_slow_port(self) -> None:
+        self.assertIn("; 0 failures;", self.output)

@@ -1,0 +1,18 @@
+if(NOT TARGET spray_torch)
+  return()
+endif()
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+set(python_path ${PROJECT_SOURCE_DIR}/tests/system/mpi)
+foreach(directory IN ITEMS mpi torch udp)
+  string(APPEND python_path :${PROJECT_SOURCE_DIR}/bench/${directory})
+endforeach()
+foreach(name IN ITEMS SlowInterfaceTest SlowTrainingTest SlowFailedRankTest)
+  add_test(NAME torch.${name}
+           COMMAND Python3::Interpreter -B -m unittest --verbose torch_test.${name}
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set(variables SPRAY_BUILD_DIRECTORY=${PROJECT_BINARY_DIR} SPRAY_TORCH_PYTHON=${SPRAY_TORCH_PYTHON}
+                PYTHONPATH=${python_path})
+  set_tests_properties(torch.${name} PROPERTIES ENVIRONMENT "${variables}" PROCESSORS 4
+                                                SKIP_REGULAR_EXPRESSION "skipped 'needs")
+endforeach()

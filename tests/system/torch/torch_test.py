@@ -1,0 +1,68 @@
+"""torchrun with the back end "spray", between network namespaces, while faults are injected."""
+
+import os
+import signal
+from collections.abc import Callable
+
+from mpi_test import BUILD_DIRECTORY, SOURCE_DIRECTORY, MpiTestCase, Program
+from torch_job import start_ranks
+
+TORCH_PYTHON = os.environ["SPRAY_TORCH_PYTHON"]
+
+
+class TorchTestCase(MpiTestCase):
+    def start_script(self, path: str, *arguments: str) -> list[Program]:
+        command = [str(SOURCE_DIRECTORY / path), *arguments]
+        ranks = start_ranks(self.hosts, TORCH_PYTHON, BUILD_DIRECTORY, command, self.variables)
+        return [self.add_program(process) for process in ranks]
+
+
+class SlowInterfaceTest(TorchTestCase):
+    def test_calls_with_the_default_address(self) -> None:
+        self.variables.update(SPRAY_ADDRESSES="", GLOO_SOCKET_IFNAME="")
+        for rank in self.start_script("tests/system/torch/check_calls.py"):
+            self.assertIn("\nOK\n", self.wait_for_success(rank))
+
+
+class SlowTrainingTest(TorchTestCase):
+    def train_model(self, backend: str, inject_fault: Callable[[], None] = lambda: None) -> str:
+        """Returns the digest of the weights."""
+        ranks = self.start_script("examples/pytorch_ddp.py", f"--backend={backend}", "--steps=200")
+        ranks[0].wait_for_line("step 10:")
+        inject_fault()
+        self.assertIsNone(ranks[0].process.poll())
+        digest = ranks[0].wait_for_line("weights: ")
+        for rank in ranks:
+            self.wait_for_success(rank)
+        return digest
+
+    def test_weights_are_those_of_gloo_through_a_plane_failure(self) -> None:
+        expected_digest = self.train_model("gloo")
+        self.add_udp_loss()
+        self.assertEqual(self.train_model("spray", self.fail_udp_plane), expected_digest)
+        self.check_every_rule_has_dropped()
+        self.start_cluster()
+        self.assertEqual(self.train_model("spray", self.fail_simulated_plane), expected_digest)
+
+
+class SlowFailedRankTest(TorchTestCase):
+    """Each rank has its own torchrun, which therefore ends no other."""
+
+    def check_other_ranks_fail(self, fail_last_rank: Callable[[int], None]) -> None:
+        *survivors, victim = self.start_script("tests/system/torch/repeat_all_reduce.py")
+        fail_last_rank(int(victim.wait_for_line("process ").split()[1]))
+        for rank in survivors:
+            output = rank.wait_for_exit()
+            self.assertIn("spray: ALLREDUCE of Long with SUM has failed: an operation", output)
+            self.assertNotIn("wrong sum", output)
+            self.assertNotEqual(rank.process.returncode, 0)
+
+    def test_killed_rank_with_the_default_timeout(self) -> None:
+        del self.variables["SPRAY_TIMEOUT_MS"]
+        self.check_other_ranks_fail(lambda process_id: os.kill(process_id, signal.SIGKILL))
+
+    def test_partitioned_rank(self) -> None:
+        self.variables["SPRAY_TIMEOUT_MS"] = "5000"
+        self.check_other_ranks_fail(
+            lambda _: self.hosts[-1].add_filter_rule("meta l4proto udp drop")
+        )
