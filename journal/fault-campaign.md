@@ -66,7 +66,7 @@ Later campaigns, of seeds from 20,000,001, and sweeps that add a permanent flap 
 | 25243604 | A delay held `nscc` at one packet, and a flap lost four in five. It had timed out until probe replies reported progress, and then took 4.1 s | Three packets more than the window on a flapping path: 0.95 s |
 | 2 of 20,000 with a slow plane | In the one traced, a repair waited 0.93 of the timeout at its own NIC, and that counted as the peer's silence | The silence starts when the repair is sent |
 
-A last pair of sweeps on new seeds found one violation in 20,000 runs with a slow plane, and one in 1,679 with a flap. Neither is fixed ([verification.md](../docs/verification.md#limits)).
+A last pair of sweeps on new seeds found one violation in 20,000 runs with a slow plane, and one in 1,679 with a flap. Neither is fixed ([verification.md](../tests/README.md#limits-of-the-fuzzer)).
 The first, a connection with no progress for 16 timeouts, passes at commit b87fc39; the second fails there too.
 
 ## Does it detect bugs?
