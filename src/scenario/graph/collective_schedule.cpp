@@ -43,7 +43,9 @@ std::uint64_t compute_local_size(const Collective& collective, std::uint32_t mem
 
 CollectiveSchedule::CollectiveSchedule(const Collective& collective, std::uint32_t member_count,
                                        std::uint32_t members_per_host)
-    : members_per_host_(collective.kind == CollectiveKind::kMessage ? 1 : members_per_host),
+    : collective_(collective),
+      member_count_(member_count),
+      members_per_host_(collective.kind == CollectiveKind::kMessage ? 1 : members_per_host),
       local_size_(compute_local_size(collective, member_count, members_per_host_)),
       algorithm_(
           select_algorithm(collective, member_count / members_per_host_, members_per_host_)) {}
@@ -156,6 +158,25 @@ Transfer CollectiveSchedule::get_receive(std::uint32_t member, std::uint32_t ind
     return algorithm.get_receive(host, index - local_count);
   };
   return convert_transfer(std::visit(get_transfer, algorithm_), member);
+}
+
+std::uint64_t CollectiveSchedule::compute_payload_size(std::uint32_t member,
+                                                       std::uint32_t index) const {
+  using enum CollectiveKind;
+  const Transfer send = get_send(member, index);
+  if (index >= count_local_transfers() || !collective_.has_root()) {
+    return send.size;
+  }
+  const bool is_to_root = collective_.kind == kGather || collective_.kind == kReduce;
+  const bool has_root_end = (is_to_root ? send.peer : member) == collective_.root;
+  if (collective_.kind == kGather || collective_.kind == kScatter) {
+    return has_root_end ? send.size : 0;
+  }
+  // A chain inside one host has a hop for each member but the root.
+  if (member_count_ == members_per_host_) {
+    return has_root_end ? collective_.size : 0;
+  }
+  return send.size;
 }
 
 }  // namespace spray

@@ -26,6 +26,9 @@ class CollectiveSchedule {
   [[nodiscard]] bool is_ring() const { return std::holds_alternative<RingSchedule>(algorithm_); }
   [[nodiscard]] Transfer get_send(std::uint32_t member, std::uint32_t index) const;
   [[nodiscard]] Transfer get_receive(std::uint32_t member, std::uint32_t index) const;
+  // The bytes of the collective that a send carries. Only its sender limits a transfer inside a
+  // host, so there every member is as busy as the busiest, and sizes can exceed the payloads.
+  [[nodiscard]] std::uint64_t compute_payload_size(std::uint32_t member, std::uint32_t index) const;
 
  private:
   // The algorithms between hosts, whose members are hosts. The sends without dependencies, of
@@ -38,6 +41,8 @@ class CollectiveSchedule {
                                             std::uint32_t index) const;
   [[nodiscard]] Transfer convert_transfer(Transfer transfer, std::uint32_t member) const;
 
+  Collective collective_;
+  std::uint32_t member_count_;
   std::uint32_t members_per_host_;
   std::uint64_t local_size_;  // Of each transfer inside a host.
   Algorithm algorithm_;

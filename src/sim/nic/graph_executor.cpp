@@ -390,6 +390,7 @@ void GraphExecutor::try_start_send(Rank& rank, const NodePart& part, std::uint32
     }
   }
   if (rank.layout->is_intra_host(part.instance.rank, part.members[send.peer].rank)) {
+    rank.record.intra_host_size += part.schedule.compute_payload_size(part.binding.member, index);
     send_inside_host(rank, part, send, now);
   } else {
     ++rank.released_write_count;
@@ -404,7 +405,6 @@ void GraphExecutor::send_inside_host(Rank& rank, const NodePart& part, const Tra
   const Picoseconds end_time = add_duration(std::max(now, rank.intra_host_idle_time),
                                             layout.compute_intra_host_duration(send.size));
   rank.intra_host_idle_time = end_time;
-  rank.record.intra_host_size += send.size;
   const workload::NodeInstance peer = layout.find_peer_instance(part, send.peer);
   const NicId destination = layout.get_nics()[peer.rank];
   leaf_->outbox.push_back(LeafMessage::make_intra_host_transfer(

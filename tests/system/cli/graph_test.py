@@ -117,6 +117,21 @@ class ExecutionTest(GraphTestCase):
         self.assertEqual(summary["steps"][0]["slowest_ns"], 3_004_000)
         self.assertEqual(summary["steps"][0]["critical_path"]["intra_host_ns"], 3_004_000)
 
+    def test_collectives_with_a_root_count_each_byte_inside_a_host_once(self) -> None:
+        # Of 8 MB, a gather moves 1 MB from each of 7 ranks on the root's host; a broadcast, all to
+        # 7 ranks on each host.
+        for kind, host_count, expected_megabytes in (
+            *((kind, count, 7) for kind in ("gather", "scatter") for count in (1, 2)),
+            *((kind, count, 56 * count) for kind in ("broadcast", "reduce") for count in (1, 2)),
+        ):
+            with self.subTest(kind=kind, host_count=host_count):
+                node = f"{kind} 8MB slot 0 root 3"
+                self.write_file("a.graph", format_graph(8 * host_count, node))
+                summary = self.run_scenario("fabric = { hosts = 2 }\n" + format_job("a"))
+                self.assertEqual(
+                    summary["traffic"][0]["graph"]["intra_host_bytes"], expected_megabytes * 10**6
+                )
+
     def test_another_run_replaces_the_files_of_a_copy_without_its_record(self) -> None:
         self.write_file("a.graph", format_graph(4, "all-gather 1MiB slot 0"))
         self.run_scenario(FABRIC + format_job("a"))
