@@ -15,6 +15,8 @@
 #include <system_error>
 #include <utility>
 
+#include "base/timing_trace.hpp"
+
 namespace spray {
 namespace {
 
@@ -148,6 +150,7 @@ std::uint64_t File::get_inode_number() const {
 }
 
 void File::write_text(std::string_view text) const {
+  const TimingSpan span("disk");
   while (!text.empty()) {
     text.remove_prefix(
         call_checked("write", path_, [&] { return write(descriptor_, text.data(), text.size()); }));
@@ -159,11 +162,13 @@ void File::truncate_to(std::uint64_t size) const {
 }
 
 void File::sync_to_disk() const {
+  const TimingSpan span("disk");
   // EINVAL: the file system cannot sync this kind of file, as with directories on some shares.
   call_checked("write", path_, [&] { return fsync(descriptor_) == 0 || errno == EINVAL ? 0 : -1; });
 }
 
 void File::drop_cached_pages() const {
+  const TimingSpan span("disk");
   // The wait consumes a write error, which a later fsync would then not report.
   call_checked("write", path_, [&] {
     const int result = sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE);

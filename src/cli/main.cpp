@@ -13,6 +13,7 @@
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
+#include "base/timing_trace.hpp"
 #include "cli/command.hpp"
 #include "cli/manual.hpp"
 #include "scenario/text.hpp"
@@ -142,6 +143,7 @@ int main(int argument_count, char** arguments) {
   std::signal(SIGXFSZ, SIG_IGN);  // A write beyond RLIMIT_FSIZE then fails with EFBIG.
   spray::restart_with_huge_pages(arguments);
   try {
+    const spray::TimingTrace timing_trace;
     const ExitStatus status = spray::cli::execute_command_line(argument_count, arguments);
     spray::cli::flush_standard_output();
     return static_cast<int>(status);

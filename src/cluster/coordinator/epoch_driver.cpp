@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/timing_trace.hpp"
 #include "cluster/coordinator/status_report.hpp"
 #include "net/channel/log.hpp"
 #include "scenario/quantity.hpp"
@@ -373,6 +374,7 @@ void EpochDriver::handle_body(const Replica& replica, StepFinished report) {
     handle_body(replica, HistoryDiverged{report.progress.round});
     return;
   }
+  record_timing_event("result", std::to_string(replica.rank));
   reports.emplace(replica.rank, std::move(report));
   if (reports.size() == plan_.routing.owner_count) {
     std::vector<StepFinished> rank_reports;

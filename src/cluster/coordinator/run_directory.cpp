@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/machine.hpp"
+#include "base/timing_trace.hpp"
 #include "cluster/coordinator/result_spool.hpp"
 #include "cluster/protocol/leaf_result.hpp"
 #include "net/channel/log.hpp"
@@ -141,6 +142,7 @@ double RunDirectory::get_wall_seconds() const {
 }
 
 void RunDirectory::commit_step(std::vector<StepFinished> reports) {
+  const TimingSpan span("rows");
   const std::uint32_t step = writer_->get_finished_step_count();
   std::vector<LeafResult> results;
   for (StepFinished& report : reports) {
@@ -202,6 +204,7 @@ void RunDirectory::restart_with_faults(std::vector<Fault> injected_faults, std::
 
 void RunDirectory::write_summary(report::RunStatus status, std::uint32_t worker_count,
                                  const report::ControlResults* control) {
+  const TimingSpan span("summary");
   // After a failure the writer may hold part of a step, so the last record stays the valid one.
   if (status == report::RunStatus::kInterrupted) {
     save_record();

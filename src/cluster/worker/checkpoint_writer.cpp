@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/timing_trace.hpp"
 #include "cluster/system/parallel.hpp"
 
 namespace spray::cluster {
@@ -55,6 +56,7 @@ void CheckpointWriter::start_storing(std::uint32_t thread_count) {
   // One image is in the network while another is written.
   static constexpr std::uint32_t kMaxTransferCount = 3;
   storing_thread_ = std::jthread([this, thread_count](const std::stop_token& stop_token) {
+    const TimingSpan span("store");
     report_.images.resize(leaves_.size());
     run_in_parallel(leaves_.size(), std::min(thread_count, kMaxTransferCount),
                     [&](std::size_t index) {

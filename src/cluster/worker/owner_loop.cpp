@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/timing_trace.hpp"
 #include "cluster/protocol/leaf_result.hpp"
 #include "cluster/system/parallel.hpp"
 #include "scenario/limits.hpp"
@@ -214,12 +215,16 @@ bool OwnerLoop::restore_checkpoint() {
 }
 
 engine::RoundStatus OwnerLoop::run_leaves(const engine::RoundCommand& command) {
+  TimingSpan span("leaves");
   const auto start_time = Clock::now();
   engine::RoundStatus status =
       partition_->run_round(command, std::bind_front(&OwnerLoop::pack_batches, this));
   const double packing_seconds =
       Seconds(Clock::duration{packing_ticks_.exchange(0)}).count() /
       static_cast<double>(std::clamp<std::size_t>(leaves_.size(), 1, context_.thread_count));
+  span.set_values({plan_.epoch, progress_.round, static_cast<std::uint64_t>(command.kind),
+                   leaves_.size(), context_.thread_count, status.packets.sent,
+                   static_cast<std::uint64_t>(packing_seconds * 1e6), progress_.packed_size});
   progress_.packing_seconds += packing_seconds;
   const double busy_seconds = get_seconds_since(start_time);
   progress_.compute_seconds += busy_seconds - packing_seconds;
@@ -446,6 +451,8 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
   if (directive.saving_replicas[context_.replica.rank] != context_.replica.id) {
     return;
   }
+  TimingSpan span("checkpoint");
+  span.set_values({directive.sequence});
   const auto start_time = Clock::now();
   start_log_interval();
   CheckpointSaved report;
@@ -475,6 +482,7 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
 }
 
 std::optional<RoundData> OwnerLoop::exchange_data(RoundData data) {
+  const TimingSpan span("exchange");
   RoundData own_data{data.summary, {}};
   // Only a catch-up has such parcels, and it sends none ahead.
   std::ranges::copy_if(

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/machine.hpp"
+#include "base/timing_trace.hpp"
 #include "cluster/system/heap.hpp"
 
 namespace spray::cluster {
@@ -211,6 +212,7 @@ void WorkerEpoch::send_report(ReportBody body) {
     }
     progress->steal_share = services_.steal_meter.get_share();
     progress->peak_rss_size = get_peak_rss_size();
+    record_timing_event("sockets", std::to_string(services_.network.get_cpu_seconds()));
     progress->socket_seconds =
         (services_.network.get_cpu_seconds() - initial_socket_seconds_) / services_.thread_count;
   }

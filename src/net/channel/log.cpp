@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <utility>
 
+#include "base/timing_trace.hpp"
 #include "net/channel/channel.hpp"
 
 namespace spray::cluster {
@@ -19,6 +20,7 @@ thread_local std::string thread_log_prefix;
 void set_thread_log_prefix(std::string prefix) { thread_log_prefix = std::move(prefix); }
 
 void log_event(std::string_view description) {
+  record_timing_event("log", description);
   const std::string_view erase_progress_bar = isatty(STDERR_FILENO) != 0 ? "\r\033[K" : "";
   const std::string line = fmt::format("{}[{:7.2f}] {}{}\n", erase_progress_bar,
                                        Seconds(Clock::now() - kProcessStartTime).count(),

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/machine.hpp"
+#include "base/timing_trace.hpp"
 
 namespace spray::engine {
 namespace {
@@ -90,6 +91,7 @@ void ThreadPool::run_worker(std::uint32_t thread) {
 }
 
 void ThreadPool::drain_queues(std::uint32_t thread) {
+  const TimingSpan span("tasks");
   std::uint32_t task_count = 0;
   for (std::uint32_t offset = 0; offset < thread_count_; ++offset) {
     TaskQueue& queue = queues_[(thread + offset) % thread_count_];
