@@ -16,7 +16,6 @@
 #include <mutex>
 #include <span>
 #include <string>
-#include <utility>
 
 #include "base/error.hpp"
 
@@ -28,6 +27,8 @@ constexpr std::chrono::milliseconds kTraceSampleInterval{200};
 std::atomic<bool> is_trace_enabled = false;
 std::mutex trace_mutex;
 std::string pending_trace_lines;
+std::mutex trace_file_mutex;  // Separate, so that a slow disk delays no span.
+std::ofstream trace_file;
 
 std::int64_t read_clock_microseconds(clockid_t clock) {
   timespec time{};
@@ -38,21 +39,6 @@ std::int64_t read_clock_microseconds(clockid_t clock) {
 void append_trace_line(const std::string& line) {
   const std::lock_guard lock(trace_mutex);
   pending_trace_lines += line;
-}
-
-void write_trace_lines(std::ofstream& file) {
-  std::string cpu_counters;
-  std::ifstream counter_file("/proc/stat");
-  std::getline(counter_file, cpu_counters);
-  std::string lines;
-  {
-    const std::lock_guard lock(trace_mutex);
-    lines.swap(pending_trace_lines);
-  }
-  file << lines
-       << fmt::format("machine\t{}\t0\t{}\t{}\n", read_clock_microseconds(CLOCK_REALTIME),
-                      read_clock_microseconds(CLOCK_PROCESS_CPUTIME_ID), cpu_counters)
-       << std::flush;
 }
 
 }  // namespace
@@ -67,24 +53,26 @@ TimingTrace::TimingTrace() {
   gethostname(host_name.data(), HOST_NAME_MAX);
   const std::filesystem::path path =
       std::filesystem::path(directory) / fmt::format("{}-{}.tsv", host_name.data(), getpid());
-  std::ofstream file(path, std::ios::app);
-  if (!file) {
+  trace_file.open(path, std::ios::app);
+  if (!trace_file) {
     throw InputError(fmt::format("SPRAY_TIMING_DIRECTORY: cannot create {}", path.string()));
   }
   is_trace_enabled = true;
-  writer_thread_ = std::jthread([file = std::move(file)](const std::stop_token& token) mutable {
+  writer_thread_ = std::jthread([](const std::stop_token& token) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any condition;
     do {
-      write_trace_lines(file);
+      flush_timing_trace();
     } while (!condition.wait_for(lock, token, kTraceSampleInterval,
                                  [&] { return token.stop_requested(); }));
-    write_trace_lines(file);
   });
 }
 
-TimingTrace::~TimingTrace() { is_trace_enabled = false; }
+TimingTrace::~TimingTrace() {
+  flush_timing_trace();
+  is_trace_enabled = false;
+}
 
 TimingSpan::TimingSpan(const char* name)
     : name_(is_trace_enabled.load(std::memory_order_relaxed) ? name : nullptr) {
@@ -108,6 +96,25 @@ void TimingSpan::set_values(std::initializer_list<std::uint64_t> values) {
   SPRAY_CHECK(values.size() <= kMaxValueCount);
   std::ranges::copy(values, values_.begin());
   value_count_ = values.size();
+}
+
+void flush_timing_trace() {
+  if (!is_trace_enabled) {
+    return;
+  }
+  const std::lock_guard file_lock(trace_file_mutex);
+  std::string cpu_counters;
+  std::ifstream counter_file("/proc/stat");
+  std::getline(counter_file, cpu_counters);
+  std::string lines;
+  {
+    const std::lock_guard lock(trace_mutex);
+    lines.swap(pending_trace_lines);
+  }
+  trace_file << lines
+             << fmt::format("machine\t{}\t0\t{}\t{}\n", read_clock_microseconds(CLOCK_REALTIME),
+                            read_clock_microseconds(CLOCK_PROCESS_CPUTIME_ID), cpu_counters)
+             << std::flush;
 }
 
 void record_timing_event(std::string_view name, std::string_view text) {

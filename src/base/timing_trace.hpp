@@ -50,6 +50,9 @@ class TimingSpan {
   std::size_t value_count_ = 0;
 };
 
+// Writes the pending lines, for a process that may be killed before the next sample.
+void flush_timing_trace();
+
 // Records an event without a duration. `text` has no line break.
 void record_timing_event(std::string_view name, std::string_view text);
 

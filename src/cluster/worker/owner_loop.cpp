@@ -428,6 +428,7 @@ void OwnerLoop::compress_results(std::uint32_t step) {
 }
 
 void OwnerLoop::report_step(std::uint32_t step, Picoseconds next_step_start) {
+  flush_timing_trace();  // The coordinator kills its own workers after the last step.
   if (step >= plan_.committed_step_count) {
     std::vector<LeafResult>& results = state_.step_results.at(step);
     context_.send_report(StepFinished{step, get_fault_horizon(),
