@@ -13,12 +13,14 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from statistics import fmean, median
 from typing import NamedTuple
 
 WINDOW_KIND = 1  # engine::RoundKind::kRunWindow.
 MAX_CLOCK_SKEW_SECONDS = 0.25
+MAX_TASK_GAP_SECONDS = 200e-6  # Between two tasks of one thread.
 ALIGNMENT_ROUND_COUNT = 100  # The clocks drift, so each offset holds for this many rounds.
 CPU_COUNTER_NAMES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 
@@ -33,13 +35,17 @@ class Span(NamedTuple):
     def end(self) -> float:
         return self.start + self.duration
 
+    @property
+    def middle(self) -> float:
+        return self.start + self.duration / 2
+
 
 Trace = dict[str, list[Span]]
 
 
 @dataclass
 class OwnerRound:
-    """One owner's part in one round. `tasks` has a span for each thread."""
+    """One owner's part in one round. A pipelined owner also runs tasks outside `leaves`."""
 
     machine: str
     epoch: int
@@ -51,7 +57,8 @@ class OwnerRound:
     sent_size: int
     pause_seconds: float  # For a checkpoint, since the previous round.
     leaves: Span
-    tasks: list[Span]
+    tasks: list[Span]  # Those whose middle is between the ends of the last and this `leaves`.
+    later_tasks: list[Span]  # The later ones that started before the next round's `leaves`.
     clock_offset: float = 0.0
 
     @property
@@ -62,7 +69,7 @@ class OwnerRound:
     def end(self) -> float:
         return self.leaves.end - self.clock_offset
 
-    @property
+    @cached_property
     def packing_share(self) -> float:
         return min(1.0, self.packing_seconds / (sum(task.duration for task in self.tasks) or 1.0))
 
@@ -98,12 +105,14 @@ def list_owner_rounds(machine: str, trace: Trace) -> dict[int, OwnerRound]:
     """Returns the machine's first execution of each round."""
     rounds: dict[int, OwnerRound] = {}
     last_packet_count = last_size = 0
-    last_start = 0.0
-    for span in trace["leaves"]:
+    last_start = last_end = 0.0
+    next_starts = [span.start for span in trace["leaves"][1:]] + [math.inf]
+    for span, next_start in zip(trace["leaves"], next_starts):
         epoch, number, kind, leaf_count, thread_count, packet_count, packing, size = map(
             int, span.text.split()
         )
         pauses = select_spans(trace["checkpoint"], last_start, span.start)
+        tasks = select_spans(trace["tasks"], last_start, next_start)
         owner_round = OwnerRound(
             machine,
             epoch,
@@ -115,10 +124,12 @@ def list_owner_rounds(machine: str, trace: Trace) -> dict[int, OwnerRound]:
             max(0, size - last_size),
             sum(pause.duration for pause in pauses),
             span,
-            select_spans(trace["tasks"], span.start, span.end),
+            [task for task in tasks if last_end < task.middle <= span.end],
+            [task for task in tasks if task.middle > span.end],
         )
         rounds.setdefault(number, owner_round)
-        last_packet_count, last_size, last_start = packet_count, size, span.start
+        last_packet_count, last_size = packet_count, size
+        last_start, last_end = span.start, span.end
     return rounds
 
 
@@ -247,6 +258,17 @@ def print_phases(rounds: list[Round], traces: dict[str, Trace], run_end: float) 
     print_table(("Phase, finished by", "50%", "90%", "The last", "Long tail"), rows)
 
 
+def sum_task_times(tasks: Iterable[Span], start: float, end: float) -> tuple[float, float]:
+    """Returns the wall and CPU time of the parts of `tasks` between `start` and `end`."""
+    wall_seconds = cpu_seconds = 0.0
+    for task in tasks:
+        overlap = min(end, task.start + task.duration) - max(start, task.start)
+        if overlap > 0:
+            wall_seconds += overlap
+            cpu_seconds += task.cpu * overlap / task.duration
+    return wall_seconds, cpu_seconds
+
+
 def print_thread_shares(windows: list[Round]) -> None:
     """Divides the threads' time from each round's start until 90% of its owners have computed."""
     seconds: dict[str, float] = defaultdict(float)
@@ -254,16 +276,20 @@ def print_thread_shares(windows: list[Round]) -> None:
         cutoff = max(round_.start, compute_quantiles(owner.end for owner in round_.owners)[1])
         for owner in round_.owners:
             start, end = (min(max(time, round_.start), cutoff) for time in (owner.start, owner.end))
-            scale = (end - start) / (owner.leaves.duration or 1.0)
-            cpu = scale * sum(task.cpu for task in owner.tasks)
-            busy = scale * sum(task.duration for task in owner.tasks)
-            count = owner.thread_count
-            seconds["Simulating"] += cpu * (1 - owner.packing_share)
-            seconds["Packing and unpacking"] += cpu * owner.packing_share
-            seconds["Descheduled in a leaf: steal time or preemption"] += busy - cpu
-            seconds["Waiting for the machine's other threads"] += count * (end - start) - busy
-            seconds["Waiting for slower machines"] += count * (cutoff - end)
-            seconds["Waiting for the exchange"] += count * (start - round_.start)
+            for name, (first, last) in {
+                "Waiting for the exchange": (round_.start, start),
+                "Waiting for the machine's other threads": (start, end),
+                "Waiting for slower machines": (end, cutoff),
+            }.items():
+                busy, cpu = sum_task_times(
+                    owner.tasks + owner.later_tasks,
+                    first + owner.clock_offset,
+                    last + owner.clock_offset,
+                )
+                seconds["Simulating"] += cpu * (1 - owner.packing_share)
+                seconds["Packing and unpacking"] += cpu * owner.packing_share
+                seconds["Descheduled in a leaf: steal time or preemption"] += busy - cpu
+                seconds[name] += owner.thread_count * (last - first) - busy
     total = sum(seconds.values())
     print_table(
         ("The owners' threads, up to each round's 90%", "Share"),
@@ -312,9 +338,14 @@ def print_machine_shares(rounds: list[Round], traces: dict[str, Trace]) -> None:
 
 def split_finishing_time(owner: OwnerRound) -> tuple[float, float, float, float]:
     """Returns the owner's start, and its last thread's CPU, descheduled and remaining time."""
-    long_tasks = [task for task in owner.tasks if task.duration > owner.leaves.duration / 20]
-    task = max(long_tasks, key=lambda span: span.end, default=owner.leaves)
-    return owner.start, task.cpu, task.duration - task.cpu, owner.leaves.duration - task.duration
+    chain: list[Span] = []  # The last task, and those that ended just before each other's start.
+    for task in sorted(owner.tasks, key=lambda span: -span.end):
+        if task.duration > MAX_TASK_GAP_SECONDS and (
+            not chain or 0 <= chain[-1].start - task.end < MAX_TASK_GAP_SECONDS
+        ):
+            chain.append(task)
+    busy, cpu = sum_task_times(chain, owner.leaves.start, owner.leaves.end)
+    return owner.start, cpu, busy - cpu, owner.leaves.duration - busy
 
 
 def estimate_thread_work(owner: OwnerRound) -> float:
