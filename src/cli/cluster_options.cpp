@@ -66,6 +66,8 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
        declare_token_file_option(token_file),
        {"--routing", &routing, "MODE",
         "Paths between workers: auto (default), direct, grid, cube or dragonfly"},
+       {"--pipelining", &pipelining, "MODE",
+        "Overlap the exchange with half windows: auto (default, if it is faster), on or off"},
        {"--use-all-workers", &uses_all_workers, "",
         "Give slow workers a leaf too, instead of keeping them as spares"},
        {"--recovery", &recovery, "MODE",
@@ -85,7 +87,7 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
 bool ClusterOptions::uses_workers() const {
   return local_worker_count != 0 || expected_worker_count != 0 || resumes || uses_all_workers ||
          spare_count ||
-         !(listen_address + routing + recovery + checkpoint_interval + worker_timeout +
+         !(listen_address + routing + pipelining + recovery + checkpoint_interval + worker_timeout +
            join_timeout)
               .empty();
 }
@@ -123,6 +125,8 @@ cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
       parse_mode<cluster::RecoveryMode>("--recovery", recovery,
                                         {"replay", "replicas", "rollback", "survivors"}),
       spare_count};
+  options.plan_policy.pipelining_mode =
+      parse_mode<cluster::PipeliningMode>("--pipelining", pipelining, {"auto", "on", "off"});
   if (!checkpoint_interval.empty()) {
     options.checkpoint_interval =
         parse_wall_duration("--checkpoint-interval", checkpoint_interval, {});

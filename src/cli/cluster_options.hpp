@@ -35,6 +35,7 @@ struct ClusterOptions {
   bool resumes = false;
   std::filesystem::path token_file;
   std::string routing;
+  std::string pipelining;
   std::string recovery;
   std::optional<std::uint32_t> spare_count;
   bool uses_all_workers = false;

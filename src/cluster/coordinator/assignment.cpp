@@ -73,6 +73,7 @@ class AssignmentBuilder {
  private:
   struct Usage {
     double total_load = 0.0;
+    double max_leaf_load = 0.0;
     double max_thread_load = 0.0;
     std::vector<double>
         thread_loads;  // Of the threads that have a leaf; a heap with the least first.
@@ -93,14 +94,19 @@ class AssignmentBuilder {
   }
 
   // The time of `worker` with `leaf` added, given that a leaf runs on one thread: 17 equal leaves
-  // take 8 threads as long as 24. Then the time if the load spread evenly.
+  // take 8 threads as long as 24, unless they are pipelined. Then the time if the load spread
+  // evenly.
   [[nodiscard]] std::pair<double, double> estimate_times(std::uint32_t worker,
                                                          std::uint32_t leaf) const {
     const Usage& usage = usages_[worker];
     const double load = leaves_[leaf].load;
     const double speed = workers_[worker].thread_speed;
-    return {std::max(usage.max_thread_load, get_min_thread_load(worker) + load) / speed,
-            (usage.total_load + load) / workers_[worker].thread_count / speed};
+    const double even_load = (usage.total_load + load) / workers_[worker].thread_count;
+    const double max_load =
+        workers_[worker].is_pipelined
+            ? std::max({usage.max_leaf_load, load, even_load})
+            : std::max(usage.max_thread_load, get_min_thread_load(worker) + load);
+    return {max_load / speed, even_load / speed};
   }
 
   // A leaf's time varies, and the first free thread takes the next one, so 24 leaves do take longer
@@ -116,6 +122,7 @@ class AssignmentBuilder {
     assignment_.makespan = std::max(assignment_.makespan, estimate_times(worker, leaf).first);
     Usage& usage = usages_[worker];
     usage.total_load += leaves_[leaf].load;
+    usage.max_leaf_load = std::max(usage.max_leaf_load, leaves_[leaf].load);
     const double thread_load = get_min_thread_load(worker) + leaves_[leaf].load;
     if (usage.thread_loads.size() == workers_[worker].thread_count) {
       std::ranges::pop_heap(usage.thread_loads, std::greater{});

@@ -21,6 +21,7 @@ struct WorkerCapacity {
   double thread_speed = 1.0;  // Load per unit of time.
   std::uint32_t thread_count = 1;
   std::uint64_t memory_size = 0;  // Available for leaves.
+  bool is_pipelined = false;      // A thread without a leaf of this round starts on the next.
 };
 
 struct Assignment {

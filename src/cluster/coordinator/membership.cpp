@@ -35,6 +35,7 @@ WorkerProgress WorkerRecord::get_recent_progress() const {
       progress.round_count > earlier_progress.round_count &&
       progress.elapsed_seconds >= earlier_progress.elapsed_seconds + kMinMeasuredSeconds) {
     recent.round_count -= earlier_progress.round_count;
+    recent.pipelined_round_count -= earlier_progress.pipelined_round_count;
     for (const auto field : {&WorkerProgress::elapsed_seconds, &WorkerProgress::compute_seconds,
                              &WorkerProgress::packing_seconds, &WorkerProgress::busy_variance_sum,
                              &WorkerProgress::checkpoint_seconds}) {

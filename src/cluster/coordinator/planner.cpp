@@ -94,6 +94,18 @@ bool share_one_machine(const std::vector<const WorkerRecord*>& workers) {
   });
 }
 
+// Whether most of the recent rounds were pipelined.
+bool are_rounds_pipelined(const std::vector<const WorkerRecord*>& workers) {
+  std::uint64_t round_count = 0;
+  std::uint64_t pipelined_count = 0;
+  for (const WorkerRecord* worker : workers) {
+    const WorkerProgress progress = worker->get_recent_progress();
+    round_count += progress.round_count;
+    pipelined_count += progress.pipelined_round_count;
+  }
+  return 2 * pipelined_count > round_count;
+}
+
 // Orders `workers` so that each keeps its position in `previous_order` if that still exists. The
 // grid then changes little, and few pairs of machines talk for the first time.
 std::vector<std::uint32_t> keep_positions(std::vector<std::uint32_t> workers,
@@ -278,6 +290,8 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   Plan plan;
   plan.epoch = generate_id();
   plan.run_id = run_id_;
+  plan.pipelining_mode = policy_.pipelining_mode;
+  plan.prefers_pipelining = are_rounds_pipelined(workers);
   plan.routing = plan_routing(owner_count, policy_.routing_mode,
                               {demand_.round_size / owner_count,
                                workers[order[owner_count / 2]]->description.thread_count});
@@ -360,6 +374,7 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
   const double latency_weight =
       kSlowdownPerStealShare * std::min(1.0, static_cast<double>(workers.size()) /
                                                  static_cast<double>(demand_.leaves.size()));
+  const bool is_pipelined = are_rounds_pipelined(workers);
   std::vector<WorkerCapacity> capacities;
   for (const WorkerRecord* worker : workers) {
     const WorkerDescription& description = worker->description;
@@ -382,7 +397,7 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
         coordinator_share * kCoordinatorSlowdownPerWorker * static_cast<double>(workers.size());
     const double speed = worker->measured_speed.value_or(benchmark_speed) / slowdown;
     capacities.push_back({is_uniform ? 1.0 : speed, description.thread_count,
-                          memory_size - std::min(memory_size, reserved_size)});
+                          memory_size - std::min(memory_size, reserved_size), is_pipelined});
   }
   return capacities;
 }

@@ -49,6 +49,7 @@ struct PlanPolicy {
   // little time.
   std::optional<std::uint32_t> spare_count = std::nullopt;
   bool has_memory_for_logs = true;  // A sweep fills its workers' memory with runs.
+  PipeliningMode pipelining_mode = PipeliningMode::kAuto;
 };
 
 // Chooses the roles of an epoch, as close to the previous epoch's as the load allows.

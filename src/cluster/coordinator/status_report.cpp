@@ -42,9 +42,10 @@ std::string format_progress_lines(const WorkerProgress& leader) {
       fmt::format("simulated time: {:.3f} us\n", convert_to_microseconds(leader.time));
   if (leader.round_count != 0) {
     text += fmt::format(
-        "rate: {:.2f} M data packets/s, {:.2f} ms a round, over {} rounds\n",
+        "rate: {:.2f} M data packets/s, {:.2f} ms a round, over {} rounds, {} pipelined\n",
         1e-6 * static_cast<double>(leader.data_packet_count) / leader.elapsed_seconds,
-        1e3 * leader.elapsed_seconds / static_cast<double>(leader.round_count), leader.round_count);
+        1e3 * leader.elapsed_seconds / static_cast<double>(leader.round_count), leader.round_count,
+        leader.pipelined_round_count);
   }
   return text;
 }

@@ -86,7 +86,7 @@ void DetourRouter::schedule_request(const HopHeader& header, Milliseconds waited
 
 void DetourRouter::send_request(const HopHeader& header) {
   std::vector<std::uint32_t> witnesses =
-      exchange_.get_routing().list_targets(header.source, static_cast<std::uint32_t>(header.hop));
+      exchange_.get_routing().list_targets(header.source, header.hop);
   std::erase_if(witnesses, [&](std::uint32_t rank) {
     return rank == header.source || !std::ranges::binary_search(neighbors_, rank);
   });

@@ -92,10 +92,11 @@ void Exchange::Collection::add_data(std::uint32_t source, RoundData data) {
 }
 
 Exchange::Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers,
-                   std::uint64_t first_round, std::uint32_t replica)
+                   std::uint64_t first_round, std::uint32_t replica, std::uint32_t stream)
     : routing_(std::move(routing)),
       rank_(rank),
       replica_(replica),
+      stream_(stream),
       handlers_(std::move(handlers)),
       submitted_count_(first_round),
       round_(first_round),
@@ -116,7 +117,7 @@ bool Exchange::has_received(const HopHeader& header) const {
 std::optional<HopHeader> Exchange::find_last_missing_message() const {
   std::optional<HopHeader> missing_header;
   for (const std::uint32_t source : hop_sources_[hop_]) {
-    if (const HopHeader header{round_, hop_, source, rank_}; !has_received(header)) {
+    if (const HopHeader header{round_, hop_, source, rank_, stream_}; !has_received(header)) {
       if (missing_header || source == rank_) {
         return std::nullopt;
       }
@@ -140,7 +141,7 @@ void Exchange::submit_round(RoundData data) {
 
 void Exchange::handle_message(Bytes message) {
   const HopHeader header = read_hop_header(message);
-  SPRAY_CHECK(header.target == rank_ && header.source != rank_);
+  SPRAY_CHECK(header.target == rank_ && header.source != rank_ && header.stream == stream_);
   SPRAY_CHECK(header.hop < hop_sources_.size() &&
               std::ranges::binary_search(hop_sources_[header.hop], header.source));
   if (has_received(header)) {
@@ -150,7 +151,7 @@ void Exchange::handle_message(Bytes message) {
   const std::size_t size = message.size();
   RoundData data =
       decode_hop(std::make_shared<const Bytes>(std::move(message)), routing_.owner_count);
-  const std::uint32_t prefix = routing_.get_prefix(rank_, static_cast<std::uint32_t>(header.hop));
+  const std::uint32_t prefix = routing_.get_prefix(rank_, header.hop);
   for (const Parcel& parcel : data.parcels) {
     for (std::uint32_t hop = 0; hop <= header.hop; ++hop) {
       SPRAY_CHECK(routing_.get_digit(parcel.destination, hop) == routing_.get_digit(prefix, hop));
@@ -185,7 +186,8 @@ void Exchange::send_current_hop(RoundData data, bool is_last) {
     if (target == rank_) {
       collections_[{round_, hop_}].add_part(rank_, part, std::move(share));
     } else if (target) {
-      messages.push_back({*target, encode_hop({round_, hop_, rank_, *target}, part, share)});
+      messages.push_back(
+          {*target, encode_hop({round_, hop_, rank_, *target, stream_}, part, share)});
     }
   }
   handlers_.send_messages(std::move(messages));

@@ -38,9 +38,10 @@ struct RoundData {
 // The first bytes of every message of an Exchange.
 struct HopHeader {
   std::uint64_t round = 0;
-  std::uint64_t hop = 0;
+  std::uint32_t hop = 0;
   std::uint32_t source = 0;  // Ranks of this hop's ends.
   std::uint32_t target = 0;
+  std::uint32_t stream = 0;  // Tells apart the exchanges that share a link.
 
   auto operator<=>(const HopHeader&) const = default;
 };
@@ -76,7 +77,7 @@ struct ExchangeHandlers {
 class Exchange {
  public:
   Exchange(Routing routing, std::uint32_t rank, ExchangeHandlers handlers,
-           std::uint64_t first_round = 0, std::uint32_t replica = 0);
+           std::uint64_t first_round = 0, std::uint32_t replica = 0, std::uint32_t stream = 0);
 
   // With a single hop, delivers a result as soon as the other owners' data is complete, even before
   // submit_round. The slowest owner then starts its next round without a wait for this thread. So
@@ -132,6 +133,7 @@ class Exchange {
   Routing routing_;
   std::uint32_t rank_;
   std::uint32_t replica_;
+  std::uint32_t stream_;
   ExchangeHandlers handlers_;
   std::vector<std::vector<std::uint32_t>> hop_sources_;
   std::uint64_t submitted_count_;

@@ -12,17 +12,28 @@ namespace {
 // Encoded bytes. Their batches, about eight times as large, then stay in the L1 cache.
 constexpr std::size_t kDecodedGroupSize = 2048;
 
+constexpr unsigned kPartWidth = 2;
+
 struct EncodedBatch {
   std::uint32_t rank;
   std::uint32_t leaf;
   std::size_t offset;
-  std::size_t size;
+  std::uint32_t size;
+  engine::WindowPart part;
 };
 
 }  // namespace
 
+std::uint64_t sum_parcel_sizes(std::span<const Parcel> parcels) {
+  std::uint64_t size = 0;
+  for (const Parcel& parcel : parcels) {
+    size += parcel.contents.size();
+  }
+  return size;
+}
+
 EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches,
-                              ByteSpan shared_memory) {
+                              ByteSpan shared_memory, engine::WindowPart part) {
   thread_local BatchEncoder encoder;
   thread_local std::vector<EncodedBatches::Entry> index;
   encoder.clear_output();
@@ -30,7 +41,7 @@ EncodedBatches encode_batches(const engine::Model& model, std::span<const engine
   for (const engine::Batch& batch : batches) {
     const std::size_t size = encoder.encode_batch(model, batch, shared_memory).size();
     SPRAY_CHECK(size <= UINT32_MAX);
-    index.push_back({batch.destination_leaf, static_cast<std::uint32_t>(size)});
+    index.push_back({batch.destination_leaf, static_cast<std::uint32_t>(size), part});
   }
   return {encoder.get_output(), index};
 }
@@ -40,9 +51,9 @@ std::vector<Parcel> ParcelWriter::add_batches(EncodedBatches batches, const Leaf
   thread_local std::vector<EncodedBatch> entries;
   entries.clear();
   std::size_t offset = 0;
-  for (const auto& [leaf, size] : batches.index) {
+  for (const auto& [leaf, size, part] : batches.index) {
     if (is_sent(leaf)) {
-      entries.push_back({leaf_owners_[leaf], leaf, offset, size});
+      entries.push_back({leaf_owners_[leaf], leaf, offset, size, part});
     }
     offset += size;
   }
@@ -57,7 +68,7 @@ std::vector<Parcel> ParcelWriter::add_batches(EncodedBatches batches, const Leaf
     for (; entry != entries.end() && entry->rank == rank; ++entry) {
       const ByteSpan bytes = batches.bytes.subspan(entry->offset, entry->size);
       parcel.batches.insert(parcel.batches.end(), bytes.begin(), bytes.end());
-      append_varint(entry->leaf, parcel.index);
+      append_varint(entry->leaf << kPartWidth | static_cast<unsigned>(entry->part), parcel.index);
       append_varint(entry->size, parcel.index);
     }
     if (parcel.batches.size() >= min_size) {
@@ -93,7 +104,8 @@ ParcelReader::ParcelReader(const engine::Model& model, std::uint32_t thread_coun
   }
 }
 
-std::span<const std::uint32_t> ParcelReader::set_parcels(std::vector<Parcel> parcels) {
+std::span<const std::uint32_t> ParcelReader::set_parcels(std::vector<Parcel> parcels,
+                                                         const BatchFilter& is_needed) {
   for (const std::uint32_t leaf : used_leaves_) {
     inputs_[leaf].batches.clear();
     inputs_[leaf].taken_count = 0;
@@ -103,13 +115,19 @@ std::span<const std::uint32_t> ParcelReader::set_parcels(std::vector<Parcel> par
   for (const Parcel& parcel : parcels_) {
     auto batch = parcel.contents.begin();
     for (auto entry = parcel.contents.rbegin(); entry.base() != batch;) {
-      const std::uint64_t leaf = read_varint(entry, std::reverse_iterator(batch));
+      const std::uint64_t key = read_varint(entry, std::reverse_iterator(batch));
+      const std::uint64_t leaf = key >> kPartWidth;
       const std::uint64_t size = read_varint(entry, std::reverse_iterator(batch));
       SPRAY_CHECK(leaf < inputs_.size() && std::cmp_less_equal(size, entry.base() - batch));
+      const ByteSpan bytes(std::exchange(batch, batch + static_cast<std::ptrdiff_t>(size)), size);
+      if (is_needed && !is_needed(static_cast<std::uint32_t>(leaf),
+                                  static_cast<engine::WindowPart>(key % (1U << kPartWidth)))) {
+        continue;
+      }
       if (inputs_[leaf].batches.empty()) {
         used_leaves_.push_back(static_cast<std::uint32_t>(leaf));
       }
-      batch = batch + std::ssize(inputs_[leaf].batches.emplace_back(batch, size));
+      inputs_[leaf].batches.push_back(bytes);
     }
   }
   return used_leaves_;

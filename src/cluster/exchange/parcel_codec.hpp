@@ -11,7 +11,8 @@
 #include "cluster/exchange/exchange.hpp"
 
 // A parcel holds encoded batches, and then their index in reverse byte order: two varints for each,
-// its destination leaf and its size. The receiver sorts the batches by leaf without touching them.
+// its destination leaf above its WindowPart, and its size. The receiver sorts the batches by leaf
+// without touching them.
 namespace spray::cluster {
 
 // The batches of one leaf in one round.
@@ -19,15 +20,32 @@ struct EncodedBatches {
   struct Entry {
     std::uint32_t destination_leaf;
     std::uint32_t size;
+    engine::WindowPart part = engine::WindowPart::kWhole;
   };
 
   ByteSpan bytes;
   std::span<const Entry> index;
 };
 
+class StoredBatches {
+ public:
+  void append_batches(EncodedBatches batches) {
+    bytes_.insert(bytes_.end(), batches.bytes.begin(), batches.bytes.end());
+    index_.insert(index_.end(), batches.index.begin(), batches.index.end());
+  }
+  [[nodiscard]] EncodedBatches get_batches() const { return {bytes_, index_}; }
+
+ private:
+  Bytes bytes_;
+  std::vector<EncodedBatches::Entry> index_;
+};
+
+std::uint64_t sum_parcel_sizes(std::span<const Parcel> parcels);
+
 // The result is valid until the next call on this thread.
 EncodedBatches encode_batches(const engine::Model& model, std::span<const engine::Batch> batches,
-                              ByteSpan shared_memory = {});
+                              ByteSpan shared_memory = {},
+                              engine::WindowPart part = engine::WindowPart::kWhole);
 
 // Collects one owner's outbound batches by rank.
 class ParcelWriter {
@@ -63,9 +81,13 @@ class ParcelReader {
  public:
   ParcelReader(const engine::Model& model, std::uint32_t thread_count);
 
-  // Replaces the parcels, all of whose batches must have been taken. Returns the leaves that have
-  // batches. Throws RunError if an index is malformed.
-  std::span<const std::uint32_t> set_parcels(std::vector<Parcel> parcels);
+  using BatchFilter = std::function<bool(std::uint32_t leaf, engine::WindowPart part)>;
+
+  // Replaces the parcels, all of whose batches must have been taken. Keeps the batches that
+  // `is_needed` accepts, if it is set. Returns the leaves that have batches. Throws RunError if an
+  // index is malformed.
+  std::span<const std::uint32_t> set_parcels(std::vector<Parcel> parcels,
+                                             const BatchFilter& is_needed = {});
 
   // See BatchDecoder.
   void set_shared_memory(ByteSpan memory);

@@ -305,10 +305,11 @@ struct WorkerProgress {
   std::int64_t open_write_count = 0;
   fabric::PacketCounts packets{};  // Of the whole run.
   std::uint64_t round_count = 0;
-  std::uint64_t round = 0;              // The next one, counted from the start of the epoch.
-  std::uint64_t history_checksum = 0;   // Of the merged summaries of all rounds before `round`.
-  std::uint64_t data_packet_count = 0;  // Delivered on all leaves.
-  std::uint64_t packed_size = 0;        // Bytes of the parcels that this worker made.
+  std::uint64_t pipelined_round_count = 0;  // Among those.
+  std::uint64_t round = 0;                  // The next one, counted from the start of the epoch.
+  std::uint64_t history_checksum = 0;       // Of the merged summaries of all rounds before `round`.
+  std::uint64_t data_packet_count = 0;      // Delivered on all leaves.
+  std::uint64_t packed_size = 0;            // Bytes of the parcels that this worker made.
   std::uint64_t peak_rss_size = 0;
   std::uint64_t is_waiting = 0;  // For the result of a round, or for the commit of a step.
   std::uint64_t first_logged_round = UINT64_MAX;  // Of its LeafLog.

@@ -108,6 +108,13 @@ struct IssuedDirective {
   }
 };
 
+// Whether owners run their windows in a WindowPipeline, where the plan and the scenario allow it.
+enum class PipeliningMode : std::uint8_t {
+  kAuto,  // While that is measured to be faster. Never instead of shared outboxes.
+  kOn,
+  kOff
+};
+
 // Who does what in one epoch: an attempt to run from a checkpoint to the end with a fixed division
 // of the leaves among ranks. The replicas of a rank may change while it runs.
 struct Plan {
@@ -135,6 +142,8 @@ struct Plan {
   // If not 0, the owners continue `kept_leaves` from their state in that epoch.
   std::uint64_t continued_epoch = 0;
   std::vector<std::uint8_t> kept_leaves;  // By leaf; empty without `continued_epoch`.
+  PipeliningMode pipelining_mode = PipeliningMode::kAuto;
+  bool prefers_pipelining = false;  // For kAuto: the choice of the previous epoch.
 
   [[nodiscard]] bool keeps_leaf(std::uint32_t leaf) const {
     return !kept_leaves.empty() && kept_leaves[leaf] != 0;
@@ -143,6 +152,13 @@ struct Plan {
 
   // Whether replicas report silent neighbors.
   [[nodiscard]] bool reports_silence() const { return recovers_locally || logs_leaves; }
+
+  // Relays would double their messages, a spare could not repeat a measured choice, and clients
+  // need the state at each window's start.
+  [[nodiscard]] bool can_pipeline_windows() const {
+    return pipelining_mode != PipeliningMode::kOff && routing.owner_count > 1 &&
+           routing.get_hop_count() == 1 && !recovers_locally && !serves_clients;
+  }
 
   // Whether all members share a machine.
   [[nodiscard]] bool has_one_machine() const;
@@ -175,7 +191,7 @@ struct Plan {
     archive(epoch, revision, run_id, members, replicas, routing, leaf_owners, checkpoint,
             image_holders, replay_point, directives, injected_faults, committed_step_count,
             min_step_start, serves_clients, recovers_locally, logs_leaves, continued_epoch,
-            kept_leaves);
+            kept_leaves, pipelining_mode, prefers_pipelining);
   }
 };
 

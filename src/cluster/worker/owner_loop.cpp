@@ -31,11 +31,12 @@ struct RoundSummary {
   std::uint64_t max_history_checksum = 0;
   std::uint64_t live_round = 0;  // The highest OwnerState::next_round.
   SharingSummary sharing;
+  bool pipelines_window = false;  // Of the round after the next.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(status, clients, directives, emitted_count, min_history_checksum, max_history_checksum,
-            live_round, sharing);
+            live_round, sharing, pipelines_window);
   }
 };
 
@@ -53,15 +54,7 @@ bool can_share_outboxes(const Plan& plan) {
   constexpr std::uint32_t kMaxOwnerCount = 256;  // Each owner maps every other's region.
   return plan.routing.owner_count > 1 && plan.routing.owner_count <= kMaxOwnerCount &&
          !plan.recovers_locally && !plan.logs_leaves && plan.continued_epoch == 0 &&
-         plan.has_one_machine();
-}
-
-std::uint64_t sum_parcel_sizes(const std::vector<Parcel>& parcels) {
-  std::uint64_t size = 0;
-  for (const Parcel& parcel : parcels) {
-    size += parcel.contents.size();
-  }
-  return size;
+         plan.has_one_machine() && plan.pipelining_mode != PipeliningMode::kOn;
 }
 
 double get_seconds_since(Clock::time_point time) { return Seconds(Clock::now() - time).count(); }
@@ -76,6 +69,7 @@ Bytes merge_round_summaries(const std::vector<Bytes>& summaries) {
     merged.status.merge(summary.status);
     merged.clients.merge(summary.clients);
     merged.sharing.merge(summary.sharing);
+    merged.pipelines_window |= summary.pipelines_window;
     std::ranges::move(summary.directives, std::back_inserter(merged.directives));
     merged.emitted_count += summary.emitted_count;
     merged.min_history_checksum =
@@ -117,6 +111,7 @@ OwnerLoop::OwnerLoop(OwnerState& state, OwnerContext& context, ImageService& ima
 }
 
 void OwnerLoop::create_partition(engine::LeafMap adopted_leaves) {
+  pipeline_.reset();
   partition_ = std::make_unique<engine::Partition>(
       model_, leaves_, context_.thread_count, std::bind_front(&OwnerLoop::unpack_batches, this),
       std::move(adopted_leaves));
@@ -158,6 +153,9 @@ bool OwnerLoop::run_rounds() {
 }
 
 void OwnerLoop::keep_leaves(std::uint64_t next_round, bool are_finished) {
+  if (pipeline_) {
+    pipeline_->stop_running_ahead();
+  }
   if (next_round < state_.next_round) {
     return;  // Those of the partition have not caught up.
   }
@@ -217,16 +215,21 @@ bool OwnerLoop::restore_checkpoint() {
 engine::RoundStatus OwnerLoop::run_leaves(const engine::RoundCommand& command) {
   TimingSpan span("leaves");
   const auto start_time = Clock::now();
+  const bool runs_halves = is_pipelined(command) || continues_half_window(command);
   engine::RoundStatus status =
-      partition_->run_round(command, std::bind_front(&OwnerLoop::pack_batches, this));
+      runs_halves ? run_halves(command)
+                  : partition_->run_round(command, std::bind_front(&OwnerLoop::pack_batches, this));
+  const WindowPipeline::Usage usage =
+      runs_halves ? pipeline_->take_usage() : WindowPipeline::Usage{};
+  progress_.packed_size += usage.packed_size;
   const double packing_seconds =
-      Seconds(Clock::duration{packing_ticks_.exchange(0)}).count() /
+      Seconds(Clock::duration{packing_ticks_.exchange(0)} + usage.packing_duration).count() /
       static_cast<double>(std::clamp<std::size_t>(leaves_.size(), 1, context_.thread_count));
   span.set_values({plan_.epoch, progress_.round, static_cast<std::uint64_t>(command.kind),
                    leaves_.size(), context_.thread_count, status.packets.sent,
                    static_cast<std::uint64_t>(packing_seconds * 1e6), progress_.packed_size});
   progress_.packing_seconds += packing_seconds;
-  const double busy_seconds = get_seconds_since(start_time);
+  const double busy_seconds = runs_halves ? usage.busy_seconds : get_seconds_since(start_time);
   progress_.compute_seconds += busy_seconds - packing_seconds;
   if (command.kind == engine::RoundKind::kRunWindow) {
     const double change = busy_seconds - last_busy_seconds_.value_or(busy_seconds);
@@ -241,7 +244,7 @@ engine::RoundStatus OwnerLoop::run_leaves(const engine::RoundCommand& command) {
   }
   for (const auto& [leaf, pointer] : state_.kept_leaves) {
     status.merge(state_.log.replay_leaf(leaf, progress_.round, [this](EncodedBatches batches) {
-      send_batches(batches, /*has_run=*/false);
+      send_batches(batches, /*is_local_delivered=*/false);
     }));
   }
   if (state_.needs_input(progress_.round)) {
@@ -253,13 +256,69 @@ engine::RoundStatus OwnerLoop::run_leaves(const engine::RoundCommand& command) {
   return status;
 }
 
+bool OwnerLoop::continues_half_window(const engine::RoundCommand& command) const {
+  // Such a leaf is in round `live_round_` or the one before, and needs the round before its own.
+  const bool is_near_live_round = live_round_ == UINT64_MAX || (progress_.round <= live_round_ &&
+                                                                progress_.round + 2 >= live_round_);
+  return plan_.continued_epoch != 0 && plan_.pipelining_mode != PipeliningMode::kOff &&
+         command.kind == engine::RoundKind::kRunWindow && is_near_live_round && !leaves_.empty() &&
+         engine::can_split_windows(model_);
+}
+
+engine::RoundStatus OwnerLoop::run_halves(const engine::RoundCommand& command) {
+  if (!pipeline_) {
+    pipeline_.emplace(
+        state_, context_, *partition_, leaves_,
+        PipelineHandlers{std::bind_front(&ParcelReader::take_batches, &parcel_reader_),
+                         [this](std::uint32_t leaf, const engine::RoundStatus& status,
+                                EncodedBatches batches, EncodedBatches unsent_batches) {
+                           send_batches(unsent_batches, /*is_local_delivered=*/false);
+                           log_output(leaf, status, batches);
+                         }});
+  }
+  return pipeline_->run_window({.start_time = command.time,
+                                .exchanges_first_halves = pipelines_window_,
+                                .has_successor = pipelines_window_ && pipelines_next_window_ &&
+                                                 controller_.is_next_window_certain()});
+}
+
+bool OwnerLoop::select_pipelining() const {
+  return context_.replica.rank == 0 && progress_.round >= live_round_ &&
+         plan_.can_pipeline_windows() && !shared_outboxes_ && engine::can_split_windows(model_) &&
+         (plan_.pipelining_mode == PipeliningMode::kOn ||
+          pipelining_selector_.selects_pipelining());
+}
+
+bool OwnerLoop::load_parcels(std::vector<Parcel> parcels, bool is_pipelined) {
+  bool is_usable = true;
+  ParcelReader::BatchFilter is_needed;
+  if (progress_.round + 1 == state_.next_round) {
+    is_needed = [&](std::uint32_t leaf, engine::WindowPart part) {
+      const bool is_ahead = state_.first_halves[leaf].has_value();
+      is_usable &= !is_ahead || part != engine::WindowPart::kWhole;
+      return !is_ahead || part == engine::WindowPart::kSecondHalf;
+    };
+  }
+  const std::span<const std::uint32_t> leaves =
+      parcel_reader_.set_parcels(std::move(parcels), is_needed);
+  // Any leaf may also have batches of the first halves.
+  for (const std::uint32_t leaf : is_pipelined ? std::span<const std::uint32_t>(leaves_) : leaves) {
+    if (!state_.kept_leaves.contains(leaf)) {
+      partition_->expect_inbound(leaf);
+    }
+  }
+  return is_usable;
+}
+
 OwnerLoop::RoundOutcome OwnerLoop::run_round(const engine::RoundCommand& command) {
+  const auto start_time = Clock::now();
   if (attached_nics_) {
     attached_nics_->apply_orders(command, stop_token_);
   }
   RoundSummary summary;
   summary.status = run_leaves(command);
   summary.live_round = state_.next_round;
+  summary.pipelines_window = select_pipelining();
   if (attached_nics_) {
     summary.clients = attached_nics_->summarize_round();
   }
@@ -276,24 +335,29 @@ OwnerLoop::RoundOutcome OwnerLoop::run_round(const engine::RoundCommand& command
   RoundData data{serialize_values(summary), parcel_writer_.take_parcels()};
   progress_.packed_size += packed_size_.exchange(0) + sum_parcel_sizes(data.parcels);
   std::optional<RoundData> result = exchange_data(std::move(data));
-  if (!result) {
+  if (!result || (pipeline_ && !pipeline_->finish_window(stop_token_))) {
     return RoundOutcome::kStopped;
   }
   deserialize_values(result->summary, summary);
+  // Halves can announce another event of the same window.
+  engine::RoundStatus logged_status = summary.status;
+  logged_status.next_event_time -=
+      logged_status.next_event_time % controller_.get_window_duration();
   if (summary.min_history_checksum != summary.max_history_checksum ||
       (state_.log.is_recording() &&
-       !state_.log.add_merged_status(progress_.round, summary.status))) {
+       !state_.log.add_merged_status(progress_.round, logged_status)) ||
+      !load_parcels(std::move(result->parcels), is_pipelined(command))) {
     context_.send_report(HistoryDiverged{progress_.round});
     return RoundOutcome::kDiverged;
   }
   progress_.history_checksum = compute_checksum(result->summary);
   live_round_ = summary.live_round;
   update_sharing(summary.sharing);
-  for (const std::uint32_t leaf : parcel_reader_.set_parcels(std::move(result->parcels))) {
-    if (!state_.kept_leaves.contains(leaf)) {
-      partition_->expect_inbound(leaf);
-    }
+  if (command.kind == engine::RoundKind::kRunWindow && progress_.round >= live_round_) {
+    pipelining_selector_.add_round(pipelines_window_, get_seconds_since(start_time));
   }
+  progress_.pipelined_round_count += is_pipelined(command) ? 1 : 0;
+  pipelines_window_ = std::exchange(pipelines_next_window_, summary.pipelines_window);
   controller_.handle_status(summary.status);
   if (auto report = attached_nics_ ? attached_nics_->finish_round(summary.clients) : std::nullopt) {
     context_.send_report(std::move(*report));
@@ -335,6 +399,7 @@ void OwnerLoop::update_sharing(const SharingSummary& summary) {
 
 std::optional<std::vector<Bytes>> OwnerLoop::issue_directives() {
   if (context_.replica.rank != 0 || progress_.round < live_round_ ||
+      (pipeline_ && !pipeline_->holds_window_boundary()) ||
       (attached_nics_ && !attached_nics_->knows_client_time())) {
     return std::vector<Bytes>{};
   }
@@ -374,25 +439,35 @@ void OwnerLoop::pack_batches(const engine::LeafOutput& output) {
   const bool is_logged = state_.log.is_recording();
   const EncodedBatches batches =
       encode_batches(model_, is_logged ? output.batches : output.remote_batches, shared_memory_);
-  send_batches(batches, /*has_run=*/true);
-  if (is_logged && plan_.logs_leaves) {
-    state_.log.add_output(output.leaf, progress_.round, output.status, batches);
-  }
+  send_batches(batches, /*is_local_delivered=*/true);
+  log_output(output.leaf, output.status, batches);
   packing_ticks_ += (Clock::now() - start_time).count();
 }
 
-void OwnerLoop::send_batches(EncodedBatches batches, bool has_run) {
+void OwnerLoop::log_output(std::uint32_t leaf, const engine::RoundStatus& status,
+                           EncodedBatches batches) {
+  if (state_.log.is_recording() && plan_.logs_leaves) {
+    state_.log.add_output(leaf, progress_.round, status, batches);
+  }
+}
+
+void OwnerLoop::send_batches(EncodedBatches batches, bool is_local_delivered) {
   const std::uint64_t round = progress_.round;
   const bool is_catching_up = state_.is_catching_up(round);
   const auto is_sent = [&](std::uint32_t leaf) {
     if (plan_.leaf_owners[leaf] != context_.replica.rank) {
       return state_.may_peers_need_input(round) || !plan_.keeps_leaf(leaf);
     }
-    // The partition delivers its own batches, unless it is replaced after this round.
-    return is_catching_up && (state_.needs_input(round) || !(has_run || plan_.keeps_leaf(leaf)));
+    if (!is_catching_up) {
+      return !is_local_delivered;
+    }
+    // The partition's batches are lost if it is replaced after this round.
+    return state_.needs_input(round) || !(is_local_delivered || plan_.keeps_leaf(leaf));
   };
-  // With a thread for each leaf, no computing follows that could hide a parcel.
-  const bool sends_early = !is_catching_up && leaves_.size() > context_.thread_count;
+  // With a thread for each leaf, no computing follows that could hide a parcel. An exchange sends
+  // none ahead to its own rank.
+  const bool sends_early =
+      !is_catching_up && is_local_delivered && leaves_.size() > context_.thread_count;
   std::vector<Parcel> parcels = parcel_writer_.add_batches(
       batches, std::cref(is_sent), sends_early ? kMinEarlyParcelSize : SIZE_MAX);
   if (!parcels.empty()) {
@@ -405,7 +480,10 @@ std::span<const engine::Batch* const> OwnerLoop::unpack_batches(std::uint32_t le
                                                                 std::uint32_t thread) {
   thread_local Clock::duration leaf_duration{0};  // Spares the shared counter.
   const auto start_time = Clock::now();
-  const std::span<const engine::Batch* const> batches = parcel_reader_.take_batches(leaf, thread);
+  std::span<const engine::Batch* const> batches = parcel_reader_.take_batches(leaf, thread);
+  if (batches.empty() && pipeline_) {
+    batches = pipeline_->take_batches(leaf, thread);
+  }
   leaf_duration += Clock::now() - start_time;
   if (batches.empty()) {
     packing_ticks_ += std::exchange(leaf_duration, {}).count();
@@ -485,7 +563,7 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
 std::optional<RoundData> OwnerLoop::exchange_data(RoundData data) {
   const TimingSpan span("exchange");
   RoundData own_data{data.summary, {}};
-  // Only a catch-up has such parcels, and it sends none ahead.
+  // Only a catch-up and halves have such parcels, and they send none ahead.
   std::ranges::copy_if(
       data.parcels, std::back_inserter(own_data.parcels),
       [this](const Parcel& parcel) { return parcel.destination == context_.replica.rank; });

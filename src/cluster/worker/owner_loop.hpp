@@ -10,30 +10,14 @@
 #include "cluster/worker/attached_nics.hpp"
 #include "cluster/worker/checkpoint_writer.hpp"
 #include "cluster/worker/image_service.hpp"
+#include "cluster/worker/owner_context.hpp"
 #include "cluster/worker/owner_state.hpp"
-#include "net/channel/mailbox.hpp"
+#include "cluster/worker/pipelining_selector.hpp"
+#include "cluster/worker/window_pipeline.hpp"
 #include "sim/engine/partition.hpp"
 #include "sim/engine/step_controller.hpp"
 
 namespace spray::cluster {
-
-// What an owner's simulation thread shares with the rest of its worker, for one epoch.
-struct OwnerContext {
-  std::shared_ptr<const Plan> plan;
-  Replica replica;
-  std::uint32_t thread_count = 1;
-  std::function<void(ReportBody)> send_report;
-  std::function<void(std::vector<Parcel>)> submit_parcels;  // On any of the engine's threads.
-  std::function<void(RoundData)> submit_round;
-  std::function<void(const WorkerProgress&)> publish_progress;  // After each round.
-  std::atomic<std::uint64_t> leading_round = 0;                 // See MeshHandlers.
-  std::atomic<std::uint64_t> first_needed_round = 0;            // Of the last checkpoint.
-  Mailbox<RoundData> round_results;
-  Mailbox<Bytes> directives;  // Rank 0 only.
-  Mailbox<bool> directive_verdicts;
-  Mailbox<std::uint32_t> committed_step_counts;
-  Mailbox<ClientOrder> client_orders;
-};
 
 // The merge function for the summaries that an OwnerLoop submits.
 Bytes merge_round_summaries(const std::vector<Bytes>& summaries);
@@ -59,6 +43,16 @@ class OwnerLoop {
   RoundOutcome run_round(const engine::RoundCommand& command);
   // Runs the partition, and replays the log of the kept leaves.
   engine::RoundStatus run_leaves(const engine::RoundCommand& command);
+  [[nodiscard]] bool is_pipelined(const engine::RoundCommand& command) const {
+    return pipelines_window_ && command.kind == engine::RoundKind::kRunWindow;
+  }
+  // Whether the round must run in halves, for a kept leaf of any owner that is ahead by one.
+  [[nodiscard]] bool continues_half_window(const engine::RoundCommand& command) const;
+  engine::RoundStatus run_halves(const engine::RoundCommand& command);
+  // The choice that rank 0 adds to the summary, for the round after the next.
+  [[nodiscard]] bool select_pipelining() const;
+  // Returns false if a kept leaf cannot continue with `parcels`.
+  [[nodiscard]] bool load_parcels(std::vector<Parcel> parcels, bool is_pipelined);
   void update_sharing(const SharingSummary& summary);
   void compress_results(std::uint32_t step);
   void report_step(std::uint32_t step, Picoseconds next_step_start);
@@ -74,8 +68,9 @@ class OwnerLoop {
   // part of the last checkpoint meanwhile.
   std::optional<RoundData> exchange_data(RoundData data);
   void pack_batches(const engine::LeafOutput& output);
-  // `has_run`: the source is in the partition.
-  void send_batches(EncodedBatches batches, bool has_run);
+  void log_output(std::uint32_t leaf, const engine::RoundStatus& status, EncodedBatches batches);
+  // `is_local_delivered`: the partition has delivered the batches for its own leaves.
+  void send_batches(EncodedBatches batches, bool is_local_delivered);
   std::span<const engine::Batch* const> unpack_batches(std::uint32_t leaf, std::uint32_t thread);
   void apply_directive(const TakeCheckpoint& directive);
   void apply_directive(InjectFaults directive);
@@ -112,6 +107,11 @@ class OwnerLoop {
   bool is_replaying_;
   std::uint64_t initial_data_packet_count_ = 0;
   std::optional<CheckpointWriter> checkpoint_writer_;
+
+  bool pipelines_window_ = false;       // If this round is a window.
+  bool pipelines_next_window_ = false;  // If the next one is.
+  PipeliningSelector pipelining_selector_{plan_.prefers_pipelining};
+  std::optional<WindowPipeline> pipeline_;  // The last member, because its threads use the others.
 };
 
 }  // namespace spray::cluster

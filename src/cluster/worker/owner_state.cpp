@@ -15,7 +15,8 @@ Scenario append_faults(Scenario scenario, const std::vector<Fault>& faults) {
 OwnerState::OwnerState(const Scenario& scenario, const Plan& plan)
     : model(append_faults(scenario, plan.injected_faults)),
       epoch(plan.epoch),
-      injected_fault_count(plan.injected_faults.size()) {}
+      injected_fault_count(plan.injected_faults.size()),
+      first_halves(model.topology.get_leaf_count()) {}
 
 bool OwnerState::continue_in_epoch(const Plan& plan, std::uint32_t rank) {
   if (std::exchange(epoch, plan.epoch) != plan.continued_epoch ||
@@ -31,6 +32,7 @@ bool OwnerState::continue_in_epoch(const Plan& plan, std::uint32_t rank) {
     if (!is_kept(leaf)) {
       kept_leaves.erase(leaf);
       log.drop_leaf(leaf);
+      first_halves.at(leaf).reset();
     } else if (!kept_leaves.contains(leaf)) {
       return false;
     }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cluster/exchange/leaf_log.hpp"
@@ -43,6 +44,10 @@ struct OwnerState {
   // Their pointers are null after the last round of the run.
   engine::LeafMap kept_leaves;
   std::uint64_t next_round = 0;
+  // By leaf: its batches, while it has run only the first half of a window. A kept leaf in that
+  // state has run half of `next_round`, and has taken the first halves' batches of the round
+  // before.
+  std::vector<std::optional<StoredBatches>> first_halves;
 };
 
 }  // namespace spray::cluster

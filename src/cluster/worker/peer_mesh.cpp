@@ -20,6 +20,9 @@ constexpr std::size_t kHeartbeatSize = 1;
 // A replica can be one round ahead of its neighbors, and have submitted that round.
 constexpr std::uint64_t kMaxRoundLead = 2;
 
+// Its rounds count the pipelined windows of the epoch.
+constexpr std::uint32_t kFirstHalfStream = 1;
+
 }  // namespace
 
 PeerMesh::PeerMesh(Network& network, std::shared_ptr<const Plan> plan, const Replica& replica,
@@ -35,6 +38,13 @@ PeerMesh::PeerMesh(Network& network, std::shared_ptr<const Plan> plan, const Rep
                  handlers_.deliver_result},
                 plan_->replay_point.round, replica.id),
       router_(exchange_, {std::bind_front(&PeerMesh::send_to_rank, this),
+                          std::bind_front(&PeerMesh::schedule_task, this), Clock::now}),
+      first_half_exchange_(plan_->routing, replica.rank,
+                           {std::bind_front(&DetourRouter::send_messages, &first_half_router_),
+                            handlers_.merge_first_half_summaries, handlers_.deliver_first_halves},
+                           /*first_round=*/0, replica.id, kFirstHalfStream),
+      first_half_router_(first_half_exchange_,
+                         {std::bind_front(&PeerMesh::send_to_rank, this),
                           std::bind_front(&PeerMesh::schedule_task, this), Clock::now}),
       log_(plan_->replay_point.round),
       is_relay_replaying_(plan_->revision != 0 && !plan_->routing.is_owner(replica.rank)) {
@@ -137,6 +147,11 @@ void PeerMesh::handle_link_message(std::uint32_t peer, Bytes message) {
     return;
   }
   const HopHeader header = read_hop_header(message);
+  if (header.stream == kFirstHalfStream) {
+    SPRAY_CHECK(plan_->can_pipeline_windows());
+    first_half_router_.handle_message(link.rank, std::move(message));
+    return;
+  }
   // Only the last part shows that its source has submitted the round.
   if (message.size() == sizeof(header) || read_part_header(message).is_last != 0) {
     if (header.source == link.rank) {
@@ -186,7 +201,8 @@ void PeerMesh::send_to_rank(std::uint32_t rank, const std::shared_ptr<const Byte
   const HopHeader header = read_hop_header(*message);
   for (auto& [peer, link] : links_) {
     if (link.rank == rank && link.is_established &&
-        (header.target != rank || header.round >= link.peer_round)) {
+        (header.target != rank || header.stream == kFirstHalfStream ||
+         header.round >= link.peer_round)) {
       link.has_sent_since_tick = true;
       link.channel->send_shared_message(message);
     }

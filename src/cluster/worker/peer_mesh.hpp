@@ -20,6 +20,9 @@ struct MeshHandlers {
   // Another replica of this rank may have submitted every round before `round`.
   std::function<void(std::uint64_t round)> publish_leading_round;
   std::function<void(const ReportBody& report)> send_report;
+  // For the exchange of the first halves: see WindowPipeline.
+  std::function<Bytes(const std::vector<Bytes>& summaries)> merge_first_half_summaries{};
+  std::function<void(RoundData result)> deliver_first_halves{};
 };
 
 // One replica's connections to every replica of its neighbors, and the exchange over them. A
@@ -39,6 +42,9 @@ class PeerMesh : public std::enable_shared_from_this<PeerMesh> {
 
   void submit_parcels(std::vector<Parcel> parcels) { exchange_.submit_parcels(std::move(parcels)); }
   void submit_round(RoundData data) { router_.submit_round(std::move(data)); }
+  // Requires Plan::can_pipeline_windows, and the result of a round, which shows that all links are
+  // open.
+  void submit_first_halves(RoundData data) { first_half_router_.submit_round(std::move(data)); }
 
   void remove_peer(std::uint32_t peer);
   void truncate_log(std::uint64_t first_round) { first_needed_round_ = first_round; }
@@ -79,6 +85,8 @@ class PeerMesh : public std::enable_shared_from_this<PeerMesh> {
   MeshHandlers handlers_;
   Exchange exchange_;
   DetourRouter router_;
+  Exchange first_half_exchange_;
+  DetourRouter first_half_router_;
   MessageLog log_;
   std::map<std::uint32_t, Link> links_;  // By peer.
   std::set<std::uint32_t> removed_peers_;

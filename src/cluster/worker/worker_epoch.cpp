@@ -66,7 +66,12 @@ void WorkerEpoch::start_mesh() {
         context->round_results.push_value(std::move(result));
       },
       [context = context_](std::uint64_t round) { context->leading_round = round; },
-      send_to_coordinator_};
+      send_to_coordinator_,
+      merge_first_half_summaries,
+      [context = context_](RoundData result) {
+        context->first_half_results.push_value(std::move(result));
+        context->wake_pipeline();
+      }};
   mesh_ = std::make_shared<PeerMesh>(services_.network, context_->plan, context_->replica,
                                      std::move(handlers));
   services_.network.post_task([mesh = mesh_] { mesh->connect_links(); });
@@ -75,19 +80,23 @@ void WorkerEpoch::start_mesh() {
       mesh->submit_parcels(std::move(parcels));
     });
   };
-  context_->submit_round = [this](RoundData data) {
-    if (context_->plan->routing.owner_count == 1) {  // Saves two thread wake-ups.
-      context_->round_results.push_value(std::move(data));
-      return;
-    }
+  const auto submit_data = [this](void (PeerMesh::*submit)(RoundData), RoundData data) {
     services_.network.post_task(
-        [mesh = mesh_, send = send_to_coordinator_, data = std::move(data)]() mutable {
+        [mesh = mesh_, submit, send = send_to_coordinator_, data = std::move(data)]() mutable {
           try {
-            mesh->submit_round(std::move(data));
+            std::invoke(submit, *mesh, std::move(data));
           } catch (const RunError& error) {
             send(SimulationFailed{error.what()});
           }
         });
+  };
+  context_->submit_first_halves = std::bind_front(submit_data, &PeerMesh::submit_first_halves);
+  context_->submit_round = [this, submit_data](RoundData data) {
+    if (context_->plan->routing.owner_count == 1) {  // Saves two thread wake-ups.
+      context_->round_results.push_value(std::move(data));
+      return;
+    }
+    submit_data(&PeerMesh::submit_round, std::move(data));
   };
 }
 
@@ -151,7 +160,7 @@ void WorkerEpoch::start_watchdog() {
 
 bool WorkerEpoch::awaits_other_owners() const {
   return context_->round_results.is_awaited() || context_->committed_step_counts.is_awaited() ||
-         context_->directive_verdicts.is_awaited();
+         context_->directive_verdicts.is_awaited() || context_->first_half_results.is_awaited();
 }
 
 ThreadActivity WorkerEpoch::sample_activity() {

@@ -89,7 +89,8 @@ void Leaf::receive_batches(std::span<const Batch* const> batches, Workspace& wor
       prefetch_head(batches[index + 2]->packets, kPacketLookahead);
     }
     receive_packets(batch, workspace);
-    loss_notices_.insert(loss_notices_.end(), batch.loss_notices.begin(), batch.loss_notices.end());
+    remote_loss_notices_.insert(remote_loss_notices_.end(), batch.loss_notices.begin(),
+                                batch.loss_notices.end());
     if (!batch.messages.empty()) {
       workspace.message_batches.push_back(&batch);
     }
@@ -154,24 +155,28 @@ void Leaf::start_step(std::uint32_t step, Picoseconds start_time) {
 }
 
 // Each stage runs as far as its input is complete: one hop delay beyond the stage before it. Two
-// NICs of one leaf are only half a window apart, so the downlinks and the NICs run twice.
+// NICs of one leaf are only half a window apart, so the downlinks and the NICs run twice. Half a
+// window runs each stage once.
 void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults,
-                      Workspace& workspace) {
+                      Workspace& workspace, WindowPart part) {
   select_faults(faults, workspace);
   release_deferred_packets(workspace);
   fabric::StripeTable& stripes = links_.stripes;
   stripes.begin_sweep_if_due();
+  const Picoseconds half_window = window_duration_ / 2;
+  const bool is_whole = part == WindowPart::kWhole;
+  const Picoseconds duration = is_whole ? window_duration_ : half_window;
   const auto get_horizon = [&](PortTier tier) {
-    return start_time + horizon_offsets_[static_cast<std::size_t>(tier)];
+    return start_time + horizon_offsets_[static_cast<std::size_t>(tier)] -
+           (part == WindowPart::kFirstHalf ? half_window : Picoseconds{0});
   };
   std::vector<fabric::SwitchPorts>& spines = get_ports(PortTier::kSpine);
   std::vector<fabric::SwitchPorts>& downlinks = get_ports(PortTier::kLeafDownlink);
   std::vector<fabric::SwitchPorts>& uplinks = get_ports(PortTier::kLeafUplink);
   const std::size_t plane_count = spines.size();
-  const Picoseconds half_window = window_duration_ / 2;
   // New arrivals come after the stage's last horizon, by up to a window, a serialization delay and
   // the hardware's delays.
-  const Picoseconds arrival_duration = window_duration_ + model_->network.max_packet_duration +
+  const Picoseconds arrival_duration = duration + model_->network.max_packet_duration +
                                        model_->scenario.fabric.switch_latency +
                                        model_->scenario.hardware.get_max_hop_delay();
   PrefetchQueue& prefetch_queue = workspace.ports.prefetch_queue;
@@ -198,23 +203,31 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
     fabric::Buffer<Packet>& packets = workspace.remote_packets[plane];
     downlinks[plane].queue_state(prefetch_queue);
-    run_ports(spines, plane, get_horizon(PortTier::kSpine), window_duration_, packets,
-              {&packets, 1});
+    run_ports(spines, plane, get_horizon(PortTier::kSpine), duration, packets, {&packets, 1});
     spines[plane].mark_stripes(stripes);
     queue_next_plane(spines, plane, workspace.remote_packets);
-    run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink) - half_window, half_window,
-              packets, workspace.nic_arrivals);
+    run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink) - (duration - half_window),
+              half_window, packets, workspace.nic_arrivals);
+    if (!is_whole) {
+      downlinks[plane].mark_stripes(stripes);
+    }
   }
-  deliver_loss_notices(start_time);
-  nic_stage_.run_interval(start_time, start_time + half_window, workspace);
+  if (part != WindowPart::kSecondHalf) {
+    deliver_loss_notices(own_loss_notices_, start_time);
+    deliver_loss_notices(remote_loss_notices_, start_time - half_window);
+    nic_stage_.run_interval(start_time, start_time + half_window, workspace);
+  }
 
-  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+  for (std::size_t plane = 0; is_whole && plane < plane_count; ++plane) {
     queue_next_plane(downlinks, plane, workspace.local_packets);
     run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink), half_window,
               workspace.local_packets[plane], workspace.nic_arrivals);
     downlinks[plane].mark_stripes(stripes);
   }
-  nic_stage_.run_interval(start_time + half_window, start_time + window_duration_, workspace);
+  if (part != WindowPart::kFirstHalf) {
+    deliver_loss_notices(remote_loss_notices_, start_time);
+    nic_stage_.run_interval(start_time + half_window, start_time + window_duration_, workspace);
+  }
   nic_stage_.mark_stripes();
 
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
@@ -228,8 +241,7 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
       workspace.batch_builder.queue_state(prefetch_queue);
     }
     queue_next_plane(uplinks, plane, workspace.remote_packets);
-    run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), window_duration_, packets,
-              {&packets, 1});
+    run_ports(uplinks, plane, get_horizon(PortTier::kLeafUplink), duration, packets, {&packets, 1});
     uplinks[plane].mark_stripes(stripes);
     send_packets(packets, workspace);
   }
@@ -278,15 +290,15 @@ void Leaf::release_deferred_packets(Workspace& workspace) {
   });
 }
 
-void Leaf::deliver_loss_notices(Picoseconds end) {
+void Leaf::deliver_loss_notices(std::vector<fabric::LossNotice>& notices, Picoseconds end) {
   const auto due_notices = std::ranges::partition(
-      loss_notices_, [&](const fabric::LossNotice& notice) { return notice.loss_time >= end; });
+      notices, [&](const fabric::LossNotice& notice) { return notice.loss_time >= end; });
   std::ranges::sort(due_notices, is_earlier_loss);
   for (const fabric::LossNotice& notice : due_notices) {
     nics_.get_nic(model_->topology.get_location(notice.header.destination).index)
         .handle_loss(notice.header, notice.member_index, notice.fault_index, notice.loss_time);
   }
-  loss_notices_.erase(due_notices.begin(), due_notices.end());
+  notices.erase(due_notices.begin(), due_notices.end());
 }
 
 void Leaf::record_fault_events() {
@@ -295,6 +307,14 @@ void Leaf::record_fault_events() {
                                 loss.notice.header.source, loss.notice.loss_time,
                                 transport::is_parity(loss.notice.header));
   }
+  std::erase_if(links_.losses, [this](const fabric::LossEvent& loss) {
+    const bool is_own =
+        model_->topology.get_location(loss.notice.header.destination).leaf == links_.leaf;
+    if (is_own) {
+      own_loss_notices_.push_back(loss.notice);
+    }
+    return is_own;
+  });
   for (const fabric::Crossing& crossing : links_.crossings) {
     recorder_.record_fault_crossing(crossing.fault_index, crossing.source, crossing.time);
   }
@@ -356,8 +376,10 @@ RoundStatus Leaf::get_status() const {
     }
   }
   add_event(links_.get_next_deferred_time(), get_lookahead(model_->scenario));
-  for (const fabric::LossNotice& notice : loss_notices_) {
-    add_event(notice.loss_time, Picoseconds{0});
+  for (const auto* notices : {&own_loss_notices_, &remote_loss_notices_}) {
+    for (const fabric::LossNotice& notice : *notices) {
+      add_event(notice.loss_time, Picoseconds{0});
+    }
   }
   const nic::StepProgress& progress = nics_.get_progress();
   return {.next_event_time = next_event_time,
@@ -370,7 +392,8 @@ RoundStatus Leaf::get_status() const {
 
 template <typename Archive>
 void Leaf::visit_members(Archive& archive) {
-  archive(recorder_, nics_, links_, nic_stage_, core_stage_, loss_notices_);
+  archive(recorder_, nics_, links_, nic_stage_, core_stage_, own_loss_notices_,
+          remote_loss_notices_);
   for (std::vector<fabric::SwitchPorts>& tier : ports_) {
     for (fabric::SwitchPorts& ports : tier) {
       archive(ports);

@@ -37,7 +37,8 @@ class Leaf {
 
   void start_step(std::uint32_t step, Picoseconds start_time);
   // `faults` are those of all leaves.
-  void run_window(Picoseconds start_time, const fabric::WindowFaults& faults, Workspace& workspace);
+  void run_window(Picoseconds start_time, const fabric::WindowFaults& faults, Workspace& workspace,
+                  WindowPart part = WindowPart::kWhole);
   void cancel_blocked_writes() { nics_.cancel_blocked_writes(); }
   [[nodiscard]] metrics::ResultChunk end_step(Picoseconds next_start_time);
 
@@ -79,7 +80,8 @@ class Leaf {
   void send_packets(fabric::Buffer<fabric::Packet>& packets, Workspace& workspace);
   void select_faults(const fabric::WindowFaults& faults, Workspace& workspace);
   void release_deferred_packets(Workspace& workspace);
-  void deliver_loss_notices(Picoseconds end);
+  // Takes those with a loss before `end` from `notices`.
+  void deliver_loss_notices(std::vector<fabric::LossNotice>& notices, Picoseconds end);
   void record_fault_events();
 
   const Model* model_;
@@ -92,7 +94,9 @@ class Leaf {
   NicStage nic_stage_;
   CoreStage core_stage_;
   std::array<std::vector<fabric::SwitchPorts>, kTierCount> ports_;  // By tier, then plane.
-  std::vector<fabric::LossNotice> loss_notices_;                    // Not yet delivered.
+  // Not yet delivered. One from another leaf is due after half a window at least, like its packet.
+  std::vector<fabric::LossNotice> own_loss_notices_;
+  std::vector<fabric::LossNotice> remote_loss_notices_;
   std::array<Outbox, 2> outboxes_;
   std::size_t outbox_index_ = 0;
 };

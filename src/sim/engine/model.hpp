@@ -40,6 +40,13 @@ inline Picoseconds get_window_duration(const FabricConfig& config) {
   return std::min(get_max_window_duration(config), config.has_pods() ? core_latency : kNever);
 }
 
+// Whether no input of a leaf takes effect sooner than a window after its cause. That is not true of
+// a packet between pods, which changes its owner twice, nor of the messages of dependent traffic.
+inline bool can_split_windows(const Model& model) {
+  return !model.scenario.fabric.has_pods() && model.environment.triggers.is_empty() &&
+         !model.environment.plan.has_graphs();
+}
+
 // A window looks up the link states before its start plus this duration. Packets that arrive
 // later are set aside, and RoundStatus::committed_time covers any later state that it reads.
 inline Picoseconds get_lookahead(const Scenario& scenario) {

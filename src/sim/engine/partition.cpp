@@ -7,6 +7,7 @@
 #include <chrono>
 #include <limits>
 #include <mutex>
+#include <optional>
 #include <utility>
 
 #include "base/error.hpp"
@@ -17,7 +18,7 @@ namespace spray::engine {
 namespace {
 
 constexpr std::uint32_t kNotOwned = std::numeric_limits<std::uint32_t>::max();
-constexpr std::uint32_t kLeafStateVersion = 8;
+constexpr std::uint32_t kLeafStateVersion = 9;
 
 // A round that is expected to take less than this is not worth waking other threads for.
 constexpr std::chrono::microseconds kMinParallelDuration{20};
@@ -62,6 +63,15 @@ struct alignas(64) Slot {
 
 }  // namespace
 
+Window::Window(const Model& model, Picoseconds start_time)
+    : start_time_(start_time), end_(start_time + get_lookahead(model.scenario)) {
+  const Picoseconds begin = start_time - get_window_duration(model.scenario.fabric);
+  begin_ = std::max(begin, Picoseconds{0});
+  active_faults_ = model.network.faults.find_active_faults(begin, end_);
+  measured_faults_ = model.network.faults.find_active_faults(
+      begin - metrics::FaultTotals::kReuseHorizon, end_ + metrics::FaultTotals::kBaselineDuration);
+}
+
 struct Partition::Implementation {
   Implementation(const Model& shared_model, std::span<const std::uint32_t> leaves,
                  std::uint32_t thread_count, LeafMap adopted_leaves);
@@ -74,10 +84,14 @@ struct Partition::Implementation {
     return static_cast<std::uint32_t>(slot * threads.size() / slots.size());
   }
 
-  void prepare_window(Picoseconds start_time);
   // Queues the leaves that have work in the round; returns whether to run them in parallel.
   bool queue_leaves(const RoundCommand& command);
-  void receive_batches(std::uint32_t slot, bool runs_window, std::uint32_t thread);
+  // `loader` may be null.
+  void receive_batches(std::uint32_t slot, bool runs_window, std::uint32_t thread,
+                       const InboundLoader* loader);
+  [[nodiscard]] const InboundLoader* take_loader(std::uint32_t slot) {
+    return std::exchange(slots[slot].expects_inbound, false) ? &load_inbound : nullptr;
+  }
   void emit_batches(Slot& slot, ThreadState& thread, const OutboundHandler& handle_outbound);
   void run_leaf(std::uint32_t slot, std::uint32_t thread_index, const RoundCommand& command,
                 const OutboundHandler& handle_outbound);
@@ -93,10 +107,8 @@ struct Partition::Implementation {
   std::vector<metrics::ResultChunk> results;  // By slot.
   std::size_t parity = 0;
   std::size_t fault_count;
-  fabric::FaultList active_faults;
-  fabric::FaultList measured_faults;
-  fabric::WindowFaults window_faults{};
-  std::mutex save_mutex;  // Guards the first thread's workspace in save_leaf.
+  std::optional<Window> window;  // Of the last kRunWindow round.
+  std::mutex save_mutex;         // Guards the first thread's workspace in save_leaf.
   ThreadPool pool;
 };
 
@@ -133,22 +145,6 @@ Partition::Implementation::Implementation(const Model& shared_model,
       /*is_parallel=*/true);
 }
 
-void Partition::Implementation::prepare_window(Picoseconds start_time) {
-  const fabric::FaultSchedule& schedule = model->network.faults;
-  const Picoseconds end = start_time + get_lookahead(model->scenario);
-  active_faults =
-      schedule.find_active_faults(start_time - get_window_duration(model->scenario.fabric), end);
-  measured_faults =
-      schedule.find_active_faults(start_time - get_window_duration(model->scenario.fabric) -
-                                      metrics::FaultTotals::kReuseHorizon,
-                                  end + metrics::FaultTotals::kBaselineDuration);
-  window_faults = {
-      .active = active_faults,
-      .measured = measured_faults,
-      .begin = std::max(start_time - get_window_duration(model->scenario.fabric), Picoseconds{0}),
-      .end = end};
-}
-
 bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
   for (ThreadState& thread : threads) {
     for (const std::uint32_t slot : thread.mailboxes[parity].used_slots) {
@@ -182,7 +178,7 @@ bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
 }
 
 void Partition::Implementation::receive_batches(std::uint32_t slot, bool runs_window,
-                                                std::uint32_t thread) {
+                                                std::uint32_t thread, const InboundLoader* loader) {
   Leaf& leaf = *slots[slot].leaf;
   Workspace& workspace = threads[thread].workspace;
   workspace.inbound_batches.clear();
@@ -193,10 +189,10 @@ void Partition::Implementation::receive_batches(std::uint32_t slot, bool runs_wi
   }
   leaf.start_receiving();
   leaf.receive_batches(workspace.inbound_batches, workspace);
-  while (slots[slot].expects_inbound) {
-    const std::span<const Batch* const> batches = load_inbound(slots[slot].leaf_index, thread);
+  for (bool has_more = loader != nullptr; has_more;) {
+    const std::span<const Batch* const> batches = (*loader)(slots[slot].leaf_index, thread);
     leaf.receive_batches(batches, workspace);
-    slots[slot].expects_inbound = !batches.empty();
+    has_more = !batches.empty();
   }
   leaf.finish_receiving(runs_window, workspace);
   for (ThreadState& sender : threads) {
@@ -244,13 +240,13 @@ void Partition::Implementation::run_leaf(std::uint32_t slot, std::uint32_t threa
   const auto start_time = std::chrono::steady_clock::now();
   Leaf& leaf = *slots[slot].leaf;
   ThreadState& thread = threads[thread_index];
-  receive_batches(slot, command.kind == RoundKind::kRunWindow, thread_index);
+  receive_batches(slot, command.kind == RoundKind::kRunWindow, thread_index, take_loader(slot));
   switch (command.kind) {
     case RoundKind::kStartStep:
       leaf.start_step(command.step, command.time);
       break;
     case RoundKind::kRunWindow:
-      leaf.run_window(command.time, window_faults, thread.workspace);
+      leaf.run_window(command.time, window->get_faults(), thread.workspace);
       break;
     case RoundKind::kCancelBlocked:
       leaf.cancel_blocked_writes();
@@ -284,8 +280,7 @@ Partition::~Partition() {
       /*is_parallel=*/true);
 }
 
-RoundStatus Partition::run_round(const RoundCommand& command,
-                                 const OutboundHandler& handle_outbound) {
+void Partition::update_faults() {
   Implementation& self = *implementation_;
   if (self.fault_count != self.model->scenario.faults.size()) {
     self.fault_count = self.model->scenario.faults.size();
@@ -294,8 +289,33 @@ RoundStatus Partition::run_round(const RoundCommand& command,
       slot.status = slot.leaf->get_status();
     }
   }
+}
+
+std::uint32_t Partition::get_thread_count() const {
+  return implementation_->pool.get_thread_count();
+}
+
+void Partition::run_half_window(std::uint32_t leaf, std::uint32_t thread, const Window& window,
+                                WindowPart part, const InboundLoader& load_inbound,
+                                const OutboundHandler& handle_outbound) {
+  Implementation& self = *implementation_;
+  const std::uint32_t slot_index = self.get_slot_index(leaf);
+  Slot& slot = self.slots[slot_index];
+  ThreadState& state = self.threads[thread];
+  self.receive_batches(slot_index, /*runs_window=*/true, thread, &load_inbound);
+  slot.leaf->run_window(window.get_start_time(), window.get_faults(), state.workspace, part);
+  const std::span<const Batch> batches =
+      slot.leaf->emit_batches(state.workspace, &state.transient_outbox);
+  slot.status = slot.leaf->get_status();
+  handle_outbound({leaf, slot.status, batches, batches});
+}
+
+RoundStatus Partition::run_round(const RoundCommand& command,
+                                 const OutboundHandler& handle_outbound) {
+  Implementation& self = *implementation_;
+  update_faults();
   if (command.kind == RoundKind::kRunWindow) {
-    self.prepare_window(command.time);
+    self.window.emplace(*self.model, command.time);
   } else if (command.kind == RoundKind::kEndStep) {
     self.results.resize(self.slots.size());
   }
@@ -362,7 +382,7 @@ void Partition::save_leaf(std::uint32_t leaf, ArchiveWriter& archive) {
   const std::uint32_t slot = self.get_slot_index(leaf);
   {
     const std::lock_guard lock(self.save_mutex);
-    self.receive_batches(slot, /*runs_window=*/false, /*thread=*/0);
+    self.receive_batches(slot, /*runs_window=*/false, /*thread=*/0, self.take_loader(slot));
   }
   std::uint32_t version = kLeafStateVersion;
   archive(version, leaf, self.fault_count, *self.slots[slot].leaf);

@@ -13,6 +13,7 @@
 #include "base/archive.hpp"
 #include "sim/engine/model.hpp"
 #include "sim/engine/round.hpp"
+#include "sim/fabric/leaf_links.hpp"
 #include "sim/nic/client_endpoint.hpp"
 
 namespace spray::engine {
@@ -39,6 +40,25 @@ using OutboundHandler = std::function<void(const LeafOutput&)>;
 using InboundLoader =
     std::function<std::span<const Batch* const>(std::uint32_t leaf, std::uint32_t thread)>;
 
+// The faults that can affect one window, on any leaf.
+class Window {
+ public:
+  Window(const Model& model, Picoseconds start_time);
+
+  [[nodiscard]] Picoseconds get_start_time() const { return start_time_; }
+  // Refers to this object.
+  [[nodiscard]] fabric::WindowFaults get_faults() const {
+    return {.active = active_faults_, .measured = measured_faults_, .begin = begin_, .end = end_};
+  }
+
+ private:
+  Picoseconds start_time_;
+  Picoseconds begin_;
+  Picoseconds end_;
+  fabric::FaultList active_faults_;
+  fabric::FaultList measured_faults_;
+};
+
 // Simulates any subset of the leaf indices on a pool of threads. Not thread-safe. After an
 // exception the partition can only be destroyed.
 class Partition {
@@ -54,6 +74,17 @@ class Partition {
   // Executes `command` and returns the merged status of this partition's leaves. Batches between
   // those leaves are delivered internally. Throws RunError if a self-check fails.
   RoundStatus run_round(const RoundCommand& command, const OutboundHandler& handle_outbound = {});
+
+  // Instead of a kRunWindow round, the caller may run both halves of the window on every leaf, on
+  // threads of its own, if can_split_windows. It delivers all their batches, the local ones too.
+  // This may run concurrently with expect_inbound, and with itself for another `leaf` and another
+  // `thread` below get_thread_count().
+  void run_half_window(std::uint32_t leaf, std::uint32_t thread, const Window& window,
+                       WindowPart part, const InboundLoader& load_inbound,
+                       const OutboundHandler& handle_outbound);
+  // Call before such a window, if the model may have gained faults.
+  void update_faults();
+  [[nodiscard]] std::uint32_t get_thread_count() const;
 
   // Later rounds build their batches in the memory of `allocate`.
   void set_outbox_allocator(OutboxAllocator allocate);

@@ -28,6 +28,10 @@ struct RoundCommand {
   Picoseconds time;
 };
 
+// A leaf can run a window in two halves, and emit batches after each. A half then needs only the
+// batches of the same half of the previous window. See can_split_windows.
+enum class WindowPart : std::uint8_t { kWhole, kFirstHalf, kSecondHalf };
+
 // The state of a set of leaves after a round. Trivially copyable, without padding. The default
 // value is the identity of merge, which is associative and commutative.
 struct RoundStatus {
@@ -43,7 +47,8 @@ struct RoundStatus {
   void mark_emission() { next_event_time = Picoseconds{0}; }
 };
 
-// What one leaf sends to another in one round. Not empty, and at most one for each pair of leaves.
+// What one leaf sends to another in one round. Not empty, and at most one for each pair of leaves
+// and each WindowPart.
 //
 // The packets are on their way to a spine, whose core links the destination owns if they are
 // flagged kTransit: `port` is the spine index, and `key` holds the time of arrival there, within

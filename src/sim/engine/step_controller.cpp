@@ -88,6 +88,13 @@ RoundCommand StepController::select_round(Picoseconds time_limit) {
   return {RoundKind::kEndStep, state_.step++, next_start};
 }
 
+bool StepController::is_next_window_certain() const {
+  // If the last write completes in this window, the packets run for a round trip after that.
+  return state_.phase == Phase::kInStep && state_.status.open_count != 0 &&
+         scenario_->fabric.get_unloaded_round_trip() >= 2 * window_duration_ &&
+         state_.stalled_window_count <= kMaxStalledWindowCount && state_.time <= kMaxClockTime;
+}
+
 void StepController::handle_status(const RoundStatus& status) {
   if (status.packets.delivered_data != state_.status.packets.delivered_data ||
       status.last_completion_time != state_.status.last_completion_time) {

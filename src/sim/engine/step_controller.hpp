@@ -23,6 +23,9 @@ class StepController {
     delayed_step_ = step;
     min_step_start_ = time;
   }
+  // Whether the window that was just planned is followed by the next one, provided that a leaf
+  // emits a batch in it and no fault is added. Requires can_split_windows, and no `time_limit`.
+  [[nodiscard]] bool is_next_window_certain() const;
   // Takes the merged status of all leaves after the planned round.
   void handle_status(const RoundStatus& status);
 

@@ -70,7 +70,7 @@ void ThreadPool::run_tasks(const TaskFunction& function, bool is_parallel) {
     started_batch_count_.notify_all();
   }
   drain_queues(0);
-  wait_for_change(finished_batch_count_, finished_count);
+  wait_for_change(finished_batch_count_, finished_count, has_spare_cores_);
   for (TaskQueue& queue : queues_) {
     queue.tasks.clear();
   }
@@ -81,7 +81,7 @@ void ThreadPool::run_tasks(const TaskFunction& function, bool is_parallel) {
 
 void ThreadPool::run_worker(std::uint32_t thread) {
   for (std::uint32_t batch_count = 0;;) {
-    wait_for_change(started_batch_count_, batch_count);
+    wait_for_change(started_batch_count_, batch_count, has_spare_cores_);
     batch_count = started_batch_count_;
     if (is_stopping_) {
       return;
@@ -118,9 +118,9 @@ void ThreadPool::drain_queues(std::uint32_t thread) {
   }
 }
 
-void ThreadPool::wait_for_change(const std::atomic<std::uint32_t>& value,
-                                 std::uint32_t old_value) const {
-  if (has_spare_cores_ && value == old_value) {
+void wait_for_change(const std::atomic<std::uint32_t>& value, std::uint32_t old_value,
+                     bool has_spare_cores) {
+  if (has_spare_cores && value == old_value) {
     const auto deadline = std::chrono::steady_clock::now() + kSpinDuration;
     while (value == old_value && std::chrono::steady_clock::now() < deadline) {
 #if defined(__x86_64__)

@@ -11,6 +11,10 @@
 
 namespace spray::engine {
 
+// Returns once `value` differs from `old_value`. Spins for a while first if `has_spare_cores`.
+void wait_for_change(const std::atomic<std::uint32_t>& value, std::uint32_t old_value,
+                     bool has_spare_cores);
+
 // Runs many short batches of tasks on the calling thread and `thread_count` - 1 others. A batch
 // ends when its tasks have, so a thread that the operating system has not scheduled delays nothing.
 class ThreadPool {
@@ -42,8 +46,6 @@ class ThreadPool {
   void stop_workers();
   void run_worker(std::uint32_t thread);
   void drain_queues(std::uint32_t thread);
-  // Returns once `value` differs from `old_value`.
-  void wait_for_change(const std::atomic<std::uint32_t>& value, std::uint32_t old_value) const;
 
   std::uint32_t thread_count_;
   bool has_spare_cores_;

@@ -74,7 +74,21 @@ class SlowSurvivorTest(ClusterTestCase):
     def test_owners_are_lost_and_return_at_random_times(self) -> None:
         generator = random.Random(SEED)
         routing = generator.choice(["direct", "grid", "dragonfly"])
-        self.start_cluster(5, *ENDLESS_OPTIONS, f"--routing={routing}", interval="500ms")
+        self.replace_random_owners(generator, f"--routing={routing}")
+
+    def test_owners_are_lost_while_leaves_are_half_a_window_ahead(self) -> None:
+        self.replace_random_owners(random.Random(SEED), "--pipelining=on")
+
+    def test_a_fault_is_injected_between_pipelined_windows(self) -> None:
+        self.start_cluster(3, *ENDLESS_OPTIONS, "--pipelining=on", interval="100ms")
+        inject = ("inject", self.address, "--token-file=token")
+        self.run_spray(*inject, "target=spine", "kind=drop", "probability=0.1", "duration=2s")
+        self.assertRegex(self.query_status(), r"[1-9]\d* pipelined")
+        self.write_file("job.toml", (self.directory / "out/scenario.toml").read_text())
+        self.assert_undisturbed_steps(self.coordinator, 0, further_step_count=100)
+
+    def replace_random_owners(self, generator: random.Random, option: str) -> None:
+        self.start_cluster(5, *ENDLESS_OPTIONS, option, interval="500ms")
         for _ in range(6):
             index = generator.randrange(len(self.workers))
             self.workers[index].send_signal(signal.SIGKILL)

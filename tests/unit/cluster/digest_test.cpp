@@ -29,6 +29,8 @@ CoordinatorResult run_on_workers(const engine::Model& model,
   options.listen_address = Address{"127.0.0.1", port_holder.local_endpoint().port()};
   options.expected_worker_count = worker_count;
   options.plan_policy.routing_mode = routing_mode;
+  options.plan_policy.pipelining_mode =
+      worker_count == 5 ? PipeliningMode::kOn : PipeliningMode::kAuto;
   options.checkpoint_interval = Milliseconds{1};
   std::vector<std::future<void>> workers;
   for (std::uint32_t index = 0; index < worker_count; ++index) {

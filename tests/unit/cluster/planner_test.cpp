@@ -310,6 +310,15 @@ TEST(AssignmentTest, BalancesLoadBySpeedAndThreads) {
               ::testing::Each(2.0));
 }
 
+TEST(AssignmentTest, PipelinedWorkersNeedNoMultipleOfTheirThreads) {
+  const std::vector<LeafDemand> leaves(64, {1.0, 0, {}});
+  std::vector<WorkerCapacity> workers(4, {1.0, 8, 0, /*is_pipelined=*/true});
+  workers[0].thread_speed = 0.77;
+  const Assignment assignment = assign_leaves(leaves, workers).value();
+  EXPECT_EQ(std::ranges::count(assignment.leaf_workers, 0), 13);
+  EXPECT_DOUBLE_EQ(assignment.makespan, 17.0 / 8);
+}
+
 TEST(AssignmentTest, AnIdleWorkerGetsTheLightestSurplusLeafThatFitsItsMemory) {
   const std::vector<LeafDemand> leaves{{1.0, 1, {}}, {4.0, 1, {}}, {3.0, 1, {}}, {2.0, 2, {}}};
   const std::vector<WorkerCapacity> workers{{1.0, 1, 9}, {1.0, 1, 9}, {1.0, 1, 0}, {1.0, 1, 1}};

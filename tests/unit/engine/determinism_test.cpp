@@ -244,6 +244,35 @@ TEST(DeterminismTest, TracingDoesNotChangeResults) {
   EXPECT_GE(event_count, 8 * 4);
 }
 
+// A replay compares the statuses, whichever windows it runs in halves.
+TEST(DeterminismTest, HalfWindowsChangeNeitherResultsNorStatuses) {
+  const auto check = [](const Scenario& scenario) {
+    PartitionedRun expected(scenario, 1);
+    if (!can_split_windows(expected.get_model())) {
+      return;
+    }
+    const auto get_status_bytes = [](const PartitionedRun& run) {
+      RoundStatus status = run.get_controller().get_status();
+      status.next_event_time -= status.next_event_time % run.get_controller().get_window_duration();
+      return std::bit_cast<std::array<std::uint64_t, sizeof(status) / 8>>(status);
+    };
+    PartitionedRun actual(scenario, 2);
+    for (std::uint64_t round = 0; expected.run_round(); ++round) {
+      const std::uint64_t draw = hash_values(scenario.seed, round);
+      ASSERT_TRUE(actual.run_round(/*splits_window=*/draw % 8 != 0));
+      ASSERT_EQ(get_status_bytes(actual), get_status_bytes(expected)) << "round " << round;
+      if (std::has_single_bit(round)) {
+        actual.move_leaves(1 + static_cast<std::uint32_t>(draw % 5));
+      }
+    }
+    expect_same_results(actual.get_summary(), expected.get_summary());
+    EXPECT_TRUE(actual.get_summary().port_samples == expected.get_summary().port_samples);
+  };
+  check(make_congested_scenario());
+  check(make_congested_scenario({"hardware.preset=typical"}));
+  check_random_scenarios(9'000'000, 100, check);
+}
+
 TEST(DeterminismTest, LeavesMoveBetweenPartitionsAtAnyRound) {
   const auto check = [](const Scenario& scenario) {
     PartitionedRun run(scenario, 2);

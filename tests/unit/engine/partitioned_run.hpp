@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "sim/engine/partition.hpp"
@@ -17,8 +18,9 @@ class PartitionedRun {
  public:
   PartitionedRun(const Scenario& scenario, std::uint32_t partition_count);
 
-  // Returns false once the run is over.
-  bool run_round();
+  // Returns false once the run is over. If `splits_window`, a first half gets no batch of a second
+  // half.
+  bool run_round(bool splits_window = false);
   // Of every leaf and the controller.
   std::vector<std::byte> save_state();
   // Saves the state, and restores it into `partition_count` new partitions.
@@ -30,6 +32,8 @@ class PartitionedRun {
 
  private:
   void create_partitions(std::uint32_t partition_count);
+  RoundStatus run_halves(Picoseconds start_time);
+  [[nodiscard]] InboundLoader make_loader(bool has_first_halves, bool has_others);
   [[nodiscard]] Partition& get_owner(std::uint32_t leaf) {
     return *partitions_[leaf % partitions_.size()];
   }
@@ -37,6 +41,9 @@ class PartitionedRun {
   Model model_;
   StepController controller_;
   test::StoredBatches batches_{/*reverses_packets=*/true};
+  test::StoredBatches first_half_batches_{/*reverses_packets=*/true};
+  bool has_split_window_ = false;                 // In the last round.
+  std::optional<Picoseconds> next_window_start_;  // If the last round has made it certain.
   std::vector<std::unique_ptr<Partition>> partitions_;
   RunSummary summary_;
 };
