@@ -1,5 +1,6 @@
 #include "net/channel/authentication.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
 
@@ -7,6 +8,7 @@
 #include <system_error>
 
 #include "base/files.hpp"
+#include "base/hash.hpp"
 #include "net/channel/serialization.hpp"
 
 namespace spray::cluster {
@@ -77,7 +79,16 @@ std::string generate_secret() {
 std::uint64_t generate_id() { return generate_random_value<std::uint64_t>() | 1; }
 
 std::uint64_t get_build_id() {
-  static const std::uint64_t build_id = compute_checksum(read_file("/proc/self/exe"));
+  static const std::uint64_t build_id = [] {
+    constexpr std::size_t kChunkSize = std::size_t{64} << 10;  // The file can exceed RLIMIT_DATA.
+    const File file("/proc/self/exe", O_RDONLY);
+    std::uint64_t checksum = 0;
+    for (std::uint64_t offset = 0, size = file.get_size(); offset < size; offset += kChunkSize) {
+      const std::string chunk = file.read_text(offset, kChunkSize);
+      checksum = hash_values(checksum, compute_checksum(std::as_bytes(std::span(chunk))));
+    }
+    return checksum;
+  }();
   return build_id;
 }
 

@@ -217,7 +217,6 @@ void Leaf::run_window(Picoseconds start_time, const fabric::WindowFaults& faults
     deliver_loss_notices(remote_loss_notices_, start_time - half_window);
     nic_stage_.run_interval(start_time, start_time + half_window, workspace);
   }
-
   for (std::size_t plane = 0; is_whole && plane < plane_count; ++plane) {
     queue_next_plane(downlinks, plane, workspace.local_packets);
     run_ports(downlinks, plane, get_horizon(PortTier::kLeafDownlink), half_window,
