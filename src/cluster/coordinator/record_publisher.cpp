@@ -45,7 +45,7 @@ bool RecordPublisher::has_quorum(std::uint64_t revision) const {
   const auto is_remote_copy = [=](const auto& entry) {
     return entry.second.is_on_other_machine && entry.second.durable_revision >= revision;
   };
-  return 2 * count_copies(revision) >= voter_count_ &&
+  return count_copies(revision) >= get_majority_count() &&
          (!has_seen_other_machine_ || std::ranges::any_of(voters_, is_remote_copy));
 }
 
@@ -63,6 +63,10 @@ std::uint32_t RecordPublisher::get_finishing_reply_count() const {
 
 std::uint32_t RecordPublisher::get_majority_count() const {
   return std::min(voter_count_ / 2 + 1, voter_count_);
+}
+
+std::uint32_t RecordPublisher::get_finishing_fence_count(std::uint32_t earlier_voter_count) const {
+  return earlier_voter_count >= voter_count_ ? (voter_count_ + 1) / 2 : get_majority_count();
 }
 
 std::uint32_t RecordPublisher::get_injection_fence_count() const {

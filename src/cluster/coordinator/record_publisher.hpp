@@ -34,7 +34,7 @@ class RecordPublisher {
 
   void handle_reply(std::uint64_t worker_id, const RecordStored& reply);
 
-  // Whether `revision` is on the disks of at least half of the voters, and of another machine if a
+  // Whether `revision` is on the disks of a majority of the voters, and of another machine if a
   // voter has run on one. Revision 0 asks whether the connected voters could achieve that.
   [[nodiscard]] bool has_quorum(std::uint64_t revision) const;
   // The connected voters that have answered `revision`, and so followed no successor.
@@ -44,8 +44,8 @@ class RecordPublisher {
   // address moves, so such a run may finish after it has lost most of its machines.
   [[nodiscard]] std::uint32_t get_finishing_reply_count() const;
   // The voters that a successor must have fenced before it finishes: its predecessor then lacks
-  // the half that confirms a fault.
-  [[nodiscard]] std::uint32_t get_majority_count() const;
+  // the majority of its `earlier_voter_count` that confirms a fault.
+  [[nodiscard]] std::uint32_t get_finishing_fence_count(std::uint32_t earlier_voter_count) const;
   // The same before it confirms a fault: its predecessor then lacks the answers to finish, too.
   [[nodiscard]] std::uint32_t get_injection_fence_count() const;
   // Such as "1 of 3 workers".
@@ -56,6 +56,7 @@ class RecordPublisher {
   [[nodiscard]] bool has_absent_voter() const;
 
  private:
+  [[nodiscard]] std::uint32_t get_majority_count() const;
   [[nodiscard]] std::size_t count_copies(std::uint64_t revision) const;
 
   std::map<std::uint64_t, RecordVoter> voters_;  // By worker id.

@@ -94,16 +94,17 @@ std::vector<ReplicatedRecord> RecordSurvey::select_records() const {
   return records;
 }
 
-bool RecordSurvey::has_majority(std::uint32_t expected_worker_count) const {
+bool RecordSurvey::has_read_quorum(std::uint32_t expected_worker_count) const {
   const std::vector<ReplicatedRecord> records = select_records();
-  std::size_t vote_count = 2 * voters_.size() / 3;
-  std::uint32_t voter_count = expected_worker_count;
-  if (!records.empty()) {
-    const RecordKey& key = records.front().key;
-    vote_count = count_holders(key, true) + 2 * count_holders(key, false) / 3;
-    voter_count = std::max(voter_count, records.front().voter_count);
+  if (records.empty()) {
+    return 2 * (2 * voters_.size() / 3) > expected_worker_count;
   }
-  return 2 * vote_count > voter_count;
+  const ReplicatedRecord& record = records.front();
+  const std::size_t vote_count =
+      count_holders(record.key, true) + 2 * count_holders(record.key, false) / 3;
+  // A coordinator that had fewer workers than expected may have confirmed on half of the latter.
+  return record.voter_count >= expected_worker_count ? 2 * vote_count >= record.voter_count
+                                                     : 2 * vote_count > expected_worker_count;
 }
 
 bool RecordSurvey::has_abandoned_faults(const RecordKey& own_key) const {

@@ -48,9 +48,10 @@ class RecordSurvey {
   // directory continues neither a finished run, nor an abandoned one that is older than that.
   [[nodiscard]] std::vector<ReplicatedRecord> select_records() const;
 
-  // A confirmed fault is on at least half of the workers, so a majority has it. A restarted worker
-  // may have an old or empty disk, so three of those count as two votes.
-  [[nodiscard]] bool has_majority(std::uint32_t expected_worker_count) const;
+  // A confirmed fault is on a majority of the workers that its coordinator had, so half of those
+  // have it. A restarted worker may have an old or empty disk, so three of those count as two
+  // votes.
+  [[nodiscard]] bool has_read_quorum(std::uint32_t expected_worker_count) const;
 
   // Whether an unfinished run other than `own_key`, with this scenario and directory name, has left
   // injected faults on a worker, and no tombstone outdates it.

@@ -165,7 +165,7 @@ bool RunReplication::has_read_quorum() const {
   const bool has_successor = !records.empty() && records.front().version.fencing_epoch >
                                                      directory_.get_record().fencing_epoch;
   return (!survey_.get_query().is_directory_lost && !has_successor) ||
-         survey_.has_majority(options_.expected_voter_count);
+         survey_.has_read_quorum(options_.expected_voter_count);
 }
 
 bool RunReplication::take_over_run() {
@@ -179,6 +179,7 @@ bool RunReplication::take_over_run() {
     if (!has_found_records_ && directory_.get_record().fencing_epoch != 0) {
       record_->voter_count = options_.expected_voter_count;  // Only absent workers know the count.
     }
+    earlier_voter_count_ = record_->voter_count;
     adopt_records(records);
     backup_.start_restore(restored_progress_->segments);
     directory_.set_fencing_epoch(record_->version.fencing_epoch);
@@ -283,7 +284,7 @@ std::string RunReplication::check_injection() const {
         publisher_.describe_copies(0), fence_count);
   }
   return fmt::format(
-      "the fault was not injected: {} are connected, and it must be stored on half of them, one on "
+      "the fault was not injected: {} are connected, and it must be stored on most of them, one on "
       "another machine; add workers, or pass --resume with a lower --expect-workers",
       publisher_.describe_copies(0));
 }
@@ -320,11 +321,11 @@ void RunReplication::request_finishing_quorum() {
 }
 
 bool RunReplication::has_finishing_quorum() const {
-  return !finishing_revision_ ||
-         (publisher_.count_replies(*finishing_revision_) >=
-              publisher_.get_finishing_reply_count() &&
-          record_->lineage.fenced_worker_count >= publisher_.get_majority_count() &&
-          confirmations_.empty());
+  return !finishing_revision_ || (publisher_.count_replies(*finishing_revision_) >=
+                                      publisher_.get_finishing_reply_count() &&
+                                  record_->lineage.fenced_worker_count >=
+                                      publisher_.get_finishing_fence_count(earlier_voter_count_) &&
+                                  confirmations_.empty());
 }
 
 void RunReplication::end_run(RunEnd end) {

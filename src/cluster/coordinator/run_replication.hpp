@@ -117,6 +117,7 @@ class RunReplication final : public RecordListener {
   std::optional<ReplicatedRecord> record_;               // Set by take_over_run.
   std::optional<ReplicatedProgress> restored_progress_;  // Set until its rows are restored.
   std::optional<std::uint64_t> finishing_revision_;
+  std::uint32_t earlier_voter_count_ = 0;  // Of the previous coordinator.
   bool has_found_records_ = false;
   bool has_ended_ = false;
   std::set<std::uint64_t> merged_run_ids_;

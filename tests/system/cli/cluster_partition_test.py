@@ -27,22 +27,28 @@ class PartitionSlowTest(TakeoverTestCase):
         self.assertIn("too few workers answer", old.log)
         self.assertNotEqual(self.read_summary("machine0/out")["status"], "finished")
 
-    def test_only_one_of_two_equal_sides_finishes(self) -> None:
+    def test_two_equal_sides_confirm_no_fault_and_finish_with_the_same_files(self) -> None:
         proxy = self.start_proxy(("127.0.0.1", 0), self.port)
         self.start_worker(0, join=self.addresses[0])
         self.start_worker(1, join=f"127.0.0.1:{proxy.port},{self.addresses[1]}")
         old = self.start_machine(0, 2, SHORT_TIMEOUT)
         old.wait_for_log(CHECKPOINT)
+        self.inject_fault(0)
         old.send_signal(signal.SIGSTOP)
         proxy.drops_requests = proxy.drops_replies = True
 
-        new = self.start_machine(1, 2, SHORT_TIMEOUT, "--join-timeout=5s")
+        new = self.start_machine(1, 2, SHORT_TIMEOUT)
 
-        self.assertEqual(new.wait_for_exit(), 3)
-        self.assertIn("only 1 of 2 workers are connected", new.log)
+        new.wait_for_log("epoch 1 starts")
+        self.assertNotEqual(self.try_injection(1), "")
+        self.assert_finished_run(1, new)
+        (self.directory / "out").rename(self.directory / "new")
         old.send_signal(signal.SIGCONT)
-        self.inject_fault(0)
+        old.wait_for_log("is lost")
+        self.assertNotEqual(self.try_injection(0), "")
         self.assert_finished_run(0, old)
+        for name in "scenario.toml", "writes.csv", "throughput.csv":
+            self.assertEqual(self.read_file(f"new/{name}"), self.read_file(f"out/{name}"))
 
     def test_a_successor_at_a_moved_address_confirms_no_fault_while_a_worker_is_missing(self) -> None:
         proxy = self.start_proxy(("127.0.0.1", 0), self.port)

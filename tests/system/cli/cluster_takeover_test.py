@@ -87,6 +87,24 @@ class SlowLostMachineTest(TakeoverTestCase):
         self.assertEqual([worker.wait_for_exit() for worker in workers], [0, 0])
         self.assertEqual(list(self.directory.glob("state*/*")), [])
 
+    def test_half_of_the_workers_are_lost_with_the_coordinator(self) -> None:
+        workers = self.start_joined_workers(4)
+        coordinator = self.start_machine(0, 4, SHORT_TIMEOUT, *ENDLESS_OPTIONS)
+        coordinator.wait_for_log(CHECKPOINT)
+        self.inject_fault(0)
+        self.destroy_machine(0, coordinator)
+        for worker in workers[:2]:
+            worker.kill_process()
+
+        coordinator = self.start_machine(1, 4, SHORT_TIMEOUT, *ENDLESS_OPTIONS)
+
+        coordinator.wait_for_log(CHECKPOINT)
+        self.assert_confirmed_faults(1)
+        self.assertIn("not injected: 2 of 4 workers are connected", self.try_injection(1))
+        self.start_joined_worker(4)
+        coordinator.wait_for_log("has joined")
+        self.inject_fault(1)
+
     def test_steps_without_a_copy_are_recomputed(self) -> None:
         self.start_joined_workers(2)
         coordinator = self.start_machine(0, 2)

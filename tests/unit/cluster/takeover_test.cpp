@@ -39,13 +39,29 @@ TEST_F(RecordSurveyTest, ARestartedOrEmptyWorkerDoesNotCompleteAMajority) {
   add_worker({{make_record(1, 10), /*is_from_memory=*/1}});
   add_worker({{make_record(1, 10), /*is_from_memory=*/0}});
   add_worker({});
-  EXPECT_FALSE(survey.has_majority(3));
-  EXPECT_FALSE(survey.has_majority(2));
-  EXPECT_TRUE(survey.has_majority(1));
+  EXPECT_FALSE(survey.has_read_quorum(3));
+  EXPECT_FALSE(survey.has_read_quorum(2));
+  EXPECT_TRUE(survey.has_read_quorum(1));
   add_worker({{make_record(1, 10), /*is_from_memory=*/1}});
-  EXPECT_TRUE(survey.has_majority(3));
+  EXPECT_TRUE(survey.has_read_quorum(3));
   survey.remove_worker(1);
-  EXPECT_FALSE(survey.has_majority(3));
+  EXPECT_FALSE(survey.has_read_quorum(3));
+}
+
+TEST_F(RecordSurveyTest, HalfOfTheWorkersSufficeOnlyIfThePredecessorHadAll) {
+  ReplicatedRecord record = make_record(1, 10);
+  record.voter_count = 3;
+  add_worker({{record, /*is_from_memory=*/1}});
+  add_worker({{record, /*is_from_memory=*/1}});
+  EXPECT_FALSE(survey.has_read_quorum(4));
+  record.voter_count = 4;
+  ++record.version.revision;
+  add_worker({{record, /*is_from_memory=*/1}});
+  survey.remove_worker(1);
+  EXPECT_TRUE(survey.has_read_quorum(4));
+  survey.remove_worker(2);
+  add_worker({{record, /*is_from_memory=*/0}});
+  EXPECT_FALSE(survey.has_read_quorum(4));
 }
 
 TEST_F(RecordSurveyTest, TheSuccessorsEpochExceedsOneFromAFasterClock) {
@@ -88,12 +104,12 @@ TEST_F(RecordSurveyTest, ATombstoneOutdatesItsRunAndEarlierOnes) {
   EXPECT_EQ(survey.select_records().at(0).key.run_id, 3);
 }
 
-TEST(RecordPublisherTest, AQuorumIsHalfOfTheVotersWithOneOnAnotherMachine) {
+TEST(RecordPublisherTest, AQuorumIsMostOfTheVotersWithOneOnAnotherMachine) {
   RecordPublisher publisher;
-  for (std::uint64_t id = 0; id < 4; ++id) {
+  for (std::uint64_t id = 0; id < 6; ++id) {
     WorkerDescription worker;
     worker.id = id;
-    publisher.add_voter(worker, std::make_shared<NullChannel>(), /*is_on_other_machine=*/id >= 2);
+    publisher.add_voter(worker, std::make_shared<NullChannel>(), /*is_on_other_machine=*/id >= 4);
   }
   ReplicatedRecord record = make_record(1, 10);
   publisher.publish_record(record);
@@ -101,10 +117,15 @@ TEST(RecordPublisherTest, AQuorumIsHalfOfTheVotersWithOneOnAnotherMachine) {
     publisher.handle_reply(id, {record.key, record.version, is_durable, {}});
     return publisher.has_quorum(record.version.revision);
   };
-  EXPECT_FALSE(has_quorum_after(0, 1));
-  EXPECT_FALSE(has_quorum_after(1, 1));
-  EXPECT_FALSE(has_quorum_after(2, 0));
-  EXPECT_TRUE(has_quorum_after(3, 1));
+  for (std::uint64_t id = 0; id < 4; ++id) {
+    EXPECT_FALSE(has_quorum_after(id, 1));
+  }
+  EXPECT_FALSE(has_quorum_after(4, 0));
+  EXPECT_TRUE(has_quorum_after(5, 1));
+  publisher.remove_voter(0);
+  EXPECT_TRUE(publisher.has_quorum(record.version.revision));
+  publisher.remove_voter(1);
+  EXPECT_FALSE(publisher.has_quorum(record.version.revision));
 }
 
 class ReplyChannel final : public NullChannel {
