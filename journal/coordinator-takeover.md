@@ -54,6 +54,18 @@ The record therefore names its lineage by the first epoch in that directory and 
 
 The quorums count workers and do not name them, so that replacements work without a reconfiguration. They fail if more than `--expect-workers` run at once, and a partition gives each side enough.
 
+## The tie goes to the reader after all
+
+Two cases were left: the loss of the coordinator with exactly half of the workers needed a person, and two coordinators could both finish behind one moving address.
+
+No rule removes both. To the half without the coordinator, a partition looks like the loss of the other half; to the half with it, like the loss of half of its workers. If both losses are survived, both sides of that partition finish.
+Behind one address the same holds for a coordinator that has lost most of its workers. A lease or a witness outside the cluster could decide, and the product needs neither so far.
+
+But a second finisher is harmless if it has the same faults, because the simulation is deterministic: it costs only machine time. What must be exclusive is confirming a fault. So a write now needs a strict majority, and reading and finishing need half.
+The loss of either of two zones is then survived, and the cost again falls on `spray inject`, which is refused with exactly half until a worker is replaced. Two finishers can still differ by a fault whose command failed and said that the run may have it.
+
+Half is enough only of the count that the writer used. A coordinator that never had more than three of four expected workers confirms on two, so its successor still needs three.
+
 ## Which run an empty directory continues
 
 State directories are shared, and a supervisor always passes `--resume`. Matching by scenario checksum alone would give a baseline run the faults of a neighbor with the same scenario.

@@ -1,5 +1,7 @@
 # The round as a pipeline
 
+[half-windows.md](half-windows.md) continues this entry.
+
 ## Problem
 
 On 32 machines of 8 cores an owner computed for 22% of a round. All leaves ran, then one thread copied, authenticated and sent the parcels, then one thread decoded all input.
