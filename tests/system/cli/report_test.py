@@ -40,15 +40,6 @@ class ReportTest(CliTestCase):
     def render_report(self) -> str:
         return render_page(self, self.directory / "last/report.html")
 
-    def test_report_names_the_gray_link(self) -> None:
-        scenario = str(SCENARIO_DIRECTORY / "gray-ring.toml")
-        self.compute_digest(scenario, "--set=fabric.hosts=64", "--set=traffic.0.rounds=16")
-        page = self.render_report()
-
-        self.assertIn("<strong>Lossy link (plane 3, leaf 5, spine 9).</strong>", page)
-        self.assertGreaterEqual(page.count("<canvas"), 5)
-        self.assertEqual(len(re.findall('class="badge (?:held|broken|not_tested|inconclusive)"', page)), 5)
-
     def test_report_names_the_slow_link_on_the_critical_path(self) -> None:
         self.write_file(
             "slow.toml",
@@ -98,6 +89,34 @@ fault = [{ target = "nic-link", kind = "degrade", rate = "50Gbps", nic = 9, plan
         self.assertRegex(page, r"<strong>\d+ writes failed\.</strong>")
         self.assertIn("<strong>Down host 3.</strong>", page)
         self.assertIn("On its paths: crash on host (host 3)", page)
+
+
+@unittest.skipUnless(BROWSER, "needs chromium on PATH")
+class SlowGrayLinkReportTest(CliTestCase):
+    """A few losses can fit the link's spine too, so no single seed must confirm the link."""
+
+    DECISIVE_LOSS_COUNT = 8
+
+    def test_report_names_the_gray_link(self) -> None:
+        options = ("--set=fabric.hosts=32", "--set=traffic.0.rounds=16")
+        confirmed_count = 0
+        for seed in range(1, 21):
+            self.compute_digest(str(SCENARIO_DIRECTORY / "gray-ring.toml"), *options, f"--seed={seed}")
+            link, *others = self.read_rows("last/suspects.csv")
+            name = [link[key] for key in ("target", "plane", "leaf", "spine", "symptom")]
+            self.assertEqual(name, ["fabric-link", "3", "5", "9", "lossy"], seed)
+            self.assertNotIn("confirmed", [row["status"] for row in others], seed)
+            if link["status"] != "confirmed":
+                loss_count = self.read_summary("last")["faults"][0]["lost_packets"]
+                self.assertLess(loss_count, self.DECISIVE_LOSS_COUNT, seed)
+            elif (confirmed_count := confirmed_count + 1) == 1:
+                self.check_page(render_page(self, self.directory / "last/report.html"))
+        self.assertGreaterEqual(confirmed_count, 14)
+
+    def check_page(self, page: str) -> None:
+        self.assertIn("<strong>Lossy link (plane 3, leaf 5, spine 9).</strong> Confirmed", page)
+        self.assertGreaterEqual(page.count("<canvas"), 5)
+        self.assertEqual(len(re.findall('class="badge (?:held|broken|not_tested|inconclusive)"', page)), 5)
 
 
 class WriteCauseTest(CliTestCase):

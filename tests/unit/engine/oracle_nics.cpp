@@ -1,5 +1,7 @@
 #include "unit/engine/oracle_nics.hpp"
 
+#include <gtest/gtest.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -16,6 +18,19 @@ std::vector<std::uint32_t> list_planes(PlaneMask mask) {
     planes.push_back(std::countr_zero(mask));
   }
   return planes;
+}
+
+// Runs a copy of `endpoint`, which the engine calls idle, to its deadline. Only a scan or a drain
+// may be due there: other work would have depended on the link signals that the engine defers.
+void expect_idle_endpoint(nic::ClockedEndpoint<transport::Endpoint> endpoint, NicId id) {
+  const Picoseconds deadline = endpoint.get_next_deadline();
+  for (transport::Stripe stripe{}; endpoint.poll_stripe(deadline, stripe);) {
+    // A report to the leaf's arbiter has no timer, and leaves with any other event.
+    if (stripe.header.kind != transport::PacketKind::kDemand) {
+      EXPECT_EQ(stripe.header.kind, transport::PacketKind::kProbe) << "idle NIC " << id;
+    }
+  }
+  EXPECT_FALSE(endpoint.has_completion()) << "idle NIC " << id;
 }
 
 }  // namespace
@@ -50,7 +65,12 @@ void OracleNics::schedule_all_timers() {
 void OracleNics::schedule_timer(NicId id, Picoseconds signal_time) {
   const nic::SimulatedNic& nic = get_nic(id);
   Picoseconds time = nic.get_next_deadline();
-  if (!nic.is_transport_idle()) {
+  const Picoseconds deadline = nic.get_transport_deadline();
+  if (deadline != kNever && nic.is_transport_idle()) {
+    if (std::exchange(nic_states_[id].idle_deadline, deadline) != deadline) {
+      expect_idle_endpoint(nic.get_endpoint(), id);
+    }
+  } else if (deadline != kNever) {
     for (const std::uint32_t plane : list_planes(model_->topology.get_location(id).plane_mask)) {
       time = std::min(
           time, faults_->get_next_signal_change(faults_->find_signalled_faults(get_nic_link(

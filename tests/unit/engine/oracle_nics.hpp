@@ -44,6 +44,7 @@ class OracleNics {
  private:
   struct NicState {
     Picoseconds timer_time = kNever;
+    Picoseconds idle_deadline = kNever;  // The last one that expect_idle_endpoint has checked.
     PlaneMask down_planes = 0;
     Picoseconds fetch_end_time{0};
     Picoseconds last_delivery_time{0};
