@@ -92,3 +92,23 @@ Six cases have more healthy candidates than before, by over one a run.
 - A close no longer lingers for 60 ms. `SlowCloseAnswersFirstQueryDuringTheClose` has one attempt instead of 50, and the two expected failures of late or lost queries pass.
 - `ProviderMemoryTest` tests the new limit. The default's extension to 16 times `kMaxBufferedSize` is still in `ProviderProgressTest`.
 - Four cases of `EstimateTest` compare one leaf's estimate instead of the run's. Two would fail on the run's, because the analysis of the packet logs now sets a floor of 65 MiB there. With one and four lossy planes, the measured peaks are 63 and 76 MiB.
+
+## Five files that were deleted with their designs
+
+The two Python files of 0.3.0 were run unchanged against the new store, and again with each expected refusal replaced by a comparison of all files' contents.
+
+| File | Cases | Today |
+| --- | --: | --- |
+| `converted_table_test.py` | 6 | 5 pass, among them both expected failures. The other expects a refusal to replace a table with a run's only result. That table now moves to `replaced-N`, and none of its 13 formats lost a byte. `edited_table_test.py` has these rules; the store no longer parses the table, so the formats need no cases |
+| `stale_manifest_test.py` | 14 | 8 pass, among them the expected failure. One gets its refusal in other words. In five the files move to `replaced-N` instead of being refused or left in place, and none is lost. `stale_record_test.py` and `user_files_test.py` have these rules |
+| `fault_coverage_test.cpp` | 1 | It tested a cache of P4's fluid model, which is [deleted](verdict-records.md) |
+| `link_shares_test.cpp` | 6 | They bounded that model's interval count and averaging error. Nothing computes intervals now |
+| `incast_contention_test.cpp` | 1 | It tested that model's margin. The rule, that other traffic excuses no miss unless it competes, is in `scenarios/runs/incast_contention_test.py` and `IncastTrackerTest` |
+
+## Three tests that had become less strict
+
+| Test | Weakness | Repair |
+| --- | --- | --- |
+| The report's gray link | It went from 32 to 64 hosts after its seed failed | It has 32 again. That seed loses three packets, which a lossy spine explains too, so confirming the link would be a guess. The test now takes 20 seeds: the link is always the first row, nothing else is confirmed, and the link is confirmed in 14 at least, and whenever 8 packets were lost. Of 100 seeds, 90 confirm it, and the others lose at most 6 |
+| The pace judge's traces | Any parity packets of a write explained as many missing packets | The judge finds the block, and solves its rows over GF(2). It refuses a placement that precedes the first instant at which they determine the missing packets |
+| The engine's oracle | It took the engine's word that a NIC is idle | Whenever an idle NIC has a deadline, the oracle runs a copy of its endpoint to that time, and allows only probes and the untimed report to the leaf's arbiter. A planted rule that calls every NIC without open writes idle fails it |
