@@ -4,6 +4,11 @@ find_package(Threads REQUIRED)
 add_executable(recording_client recording_client.cpp)
 target_link_libraries(recording_client PRIVATE spray::spray Threads::Threads)
 
+add_executable(nccl_client nccl_client.cpp)
+target_include_directories(nccl_client PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(nccl_client PRIVATE Threads::Threads ${CMAKE_DL_LIBS})
+add_dependencies(nccl_client nccl-net-spray)
+
 if(TARGET spray-fi)
   add_executable(fabric_client fabric_client.cpp ../system/provider/fabric_node.cpp)
   target_include_directories(fabric_client PRIVATE ..)
@@ -16,7 +21,8 @@ endif()
 
 foreach(name IN ITEMS doctored_records udp_network_faults udp_process_faults serve_fabric_faults
                       serve_host_faults serve_process_faults batch_process_faults machine_records
-                      udp_late_packets batch_relay_faults.Slow takeover_short.Slow ${provider_checks})
+                      udp_late_packets udp_burst_network_faults.Slow nccl_ended_ranks.Slow
+                      batch_relay_faults.Slow takeover_short.Slow ${provider_checks})
   get_filename_component(check ${name} NAME_WE)
   add_test(NAME checker.${name}
            COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_promises.py

@@ -22,7 +22,7 @@ SCENARIO = """
 seed = {seed}
 
 [fabric]
-hosts = 11
+{layout}
 nics_per_host = 2
 nics_per_leaf = 4
 spines = {spine_count}
@@ -78,11 +78,30 @@ per_hour = 100000
 repair_time = ["50us", "500us"]
 """
 
+POD_LAYOUT = 'hosts = 12\npods = 3\ncores = {core_count}\ncore_link_delay = "3us"'
+POD_FAULTS = """
+[[fault_process]]
+target = "core-link"
+kind = "drop"
+probability = 0.1
+per_hour = 100000
+repair_time = ["50us", "2ms"]
+
+[[fault_process]]
+target = "core"
+kind = "down"
+silent = true
+per_hour = 100000
+repair_time = ["50us", "2ms"]
+"""
+
 
 def draw_scenario(bed: TestBed) -> str:
     """Each choice enables transport state that a checkpoint must include."""
     choose = bed.random.choice
-    return SCENARIO.format(
+    has_pods = bed.seed % 3 == 0
+    return (SCENARIO + POD_FAULTS * has_pods).format(
+        layout=POD_LAYOUT.format(core_count=choose((1, 1, 2))) if has_pods else "hosts = 11",
         seed=bed.random.randrange(1 << 30),
         payload=choose(("synthetic", "bytes")),
         preset=choose(("ideal", "typical")),

@@ -17,9 +17,10 @@ from pathlib import Path
 from test_bed import HANG_TIMEOUT_SECONDS
 
 FAULT_TARGETS = ("plane", "nic-link", "spine", "leaf", "leaf", "fabric-link", "nic")
+FIRST_POD_SEED = 1000  # From here on, every third seed has two pods.
 
 
-def draw_fault(generator: random.Random) -> str:
+def draw_fault(generator: random.Random, has_pods: bool) -> str:
     choose = generator.choice
     kinds = (
         'kind = "down"',
@@ -30,7 +31,7 @@ def draw_fault(generator: random.Random) -> str:
     )
     return f"""
 [[fault]]
-target = "{choose(FAULT_TARGETS)}"
+target = "{choose(FAULT_TARGETS + ("core", "core-link") * 2 * has_pods)}"
 {choose(kinds)}
 at = "{choose((0, 30, 100))}us"
 duration = "{choose((100, 100, 1000))}us"
@@ -55,7 +56,11 @@ def draw_scenario(seed: int) -> str:
     pattern, size_divisor = generator.choices(patterns, weights=(2, 1, 1, 1))[0]
     write_count = choose((1, 1, 4))
     size = port_size * (1 if has_one_port else plane_count) // size_divisor // write_count
-    faults = "".join(draw_fault(generator) for _ in range(choose((1, 1, 2, 4))))
+    has_pods = seed >= FIRST_POD_SEED and seed % 3 == 0
+    faults = "".join(draw_fault(generator, has_pods) for _ in range(choose((1, 1, 2, 4))))
+    pod_keys = ""
+    if has_pods:
+        pod_keys = f'pods = 2\ncores = {choose((1, 2, 4))}\ncore_link_delay = "{choose((1, 5, 50))}us"'
     return f"""seed = {seed}
 
 [fabric]
@@ -67,6 +72,7 @@ link_rate = "{rate_gbps}Gbps"
 port_buffer = "{choose((16, 32, 128))}KiB"
 trimming = {choose(("true", "false"))}
 {'nic_ports = "one-plane"' if has_one_port else ""}
+{pod_keys}
 [transport]
 path_label = "{choose(("source-route", "source-route", "entropy"))}"
 

@@ -8,10 +8,12 @@ import json
 import math
 import random
 import shutil
+import signal
 import statistics
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -22,6 +24,9 @@ from test_bed import HANG_TIMEOUT_SECONDS, Violation
 
 STEP_COUNT = 600
 SAMPLE_COUNT = 120
+INTERRUPTION_COUNT = 5
+INTERRUPTED_STATUS = 3
+PROCESS_OPTIONS = (["--threads=3"], ["--threads=1"], ["--workers=2", "--threads=1"])
 PART_KEYS = ("ideal_lost_ns", "transport_lost_ns", "restart_lost_ns")
 # With the number of such targets, per NIC of the fabric.
 FAULT_TYPES: tuple[tuple[Table, float], ...] = (
@@ -91,6 +96,22 @@ def run_forecast(program: str, source: Path, directory: Path, options: list[str]
     return forecast
 
 
+def interrupt_forecast(
+    generator: random.Random, command: list[str], directory: Path, max_seconds: float
+) -> None:
+    """Kills or interrupts `command` at a random time, and may then remove one of its samples."""
+    options = [f"--output={directory}", "--resume", *generator.choice(PROCESS_OPTIONS)]
+    with subprocess.Popen([*command, *options], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as process:
+        time.sleep(generator.uniform(0, max_seconds))
+        signal_number = generator.choice((signal.SIGKILL, signal.SIGKILL, signal.SIGTERM, signal.SIGINT))
+        process.send_signal(signal_number)
+        _, log = process.communicate(timeout=HANG_TIMEOUT_SECONDS)
+    if process.returncode not in (0, INTERRUPTED_STATUS, -signal_number):
+        raise Violation(f"67: exit status {process.returncode} with {options}: {log.decode()}")
+    if (samples := sorted(directory.glob("run-*"))) and generator.random() < 0.3:
+        shutil.rmtree(generator.choice(samples))
+
+
 def check_definitions(forecast: Table, directory: Path) -> None:
     rows = read_rows(directory / "lost_time.csv")
     costs = [int(row["lost_ns"]) for row in rows]
@@ -127,14 +148,22 @@ def check_seed(program: str, seed: int, directory: Path) -> tuple[float, bool]:
     summary = run_scenario(program, source, directory / "full", ["--control", "--threads=1"])
     steps = summary["steps"]
     options = [f"--duration={steps[-1]['start_ns'] + period_ns // 2}ns", f"--samples={SAMPLE_COUNT}"]
+    start_time = time.monotonic()
     forecast = run_forecast(program, source, directory / "forecast", [*options, "--threads=1"])
+    forecast_seconds = time.monotonic() - start_time
     check_definitions(forecast, directory / "forecast")
     fault_count = sum(fault["start_ns"] < forecast["duration_ns"] for fault in summary["faults"])
     if forecast["fault_count"] != fault_count:
         raise Violation(f"67: {forecast['fault_count']} faults, but the run has {fault_count}")
-    options.append(("--threads=3", "--workers=2")[seed % 2])
+    generator = random.Random(seed)
+    for _ in range(generator.randint(0, INTERRUPTION_COUNT)):
+        command = [program, "forecast", str(source), *options]
+        interrupt_forecast(generator, command, directory / "repeat", forecast_seconds / 3)
+    options += ["--resume", ("--threads=3", "--workers=2")[seed % 2]]
     if run_forecast(program, source, directory / "repeat", options) != forecast:
         raise Violation(f"5: forecast.json differs with {options}")
+    if read_rows(directory / "repeat/lost_time.csv") != read_rows(directory / "forecast/lost_time.csv"):
+        raise Violation(f"5: lost_time.csv differs with {options}")
 
     expected_ns = sum(step["slowest_ns"] - step["control_slowest_ns"] for step in steps)
     interval = forecast["lost_ns"]

@@ -18,14 +18,20 @@ import late_packet_check
 import machine_checks
 import provider_checks
 import takeover_checks
+from nccl_load import NcclLoad
 from provider_loads import FabricLoad, MpiLoad
+from stream_generator import BURST_SHAPE
 from test_bed import TestBed, Violation
+from torch_load import PYTHON_VARIABLE, TorchLoad
 
 CHECKS: dict[str, Callable[[TestBed], Counter[str]]] = {
     "doctored_records": doctored_records.check_doctored_records,
     "udp_network_faults": client_checks.check_udp_network_faults,
     "udp_late_packets": late_packet_check.check_udp_late_packets,
     "udp_process_faults": client_checks.check_udp_process_faults,
+    "udp_burst_network_faults": partial(client_checks.check_udp_network_faults, shape=BURST_SHAPE),
+    "udp_burst_process_faults": partial(client_checks.check_udp_process_faults, shape=BURST_SHAPE),
+    "serve_burst_faults": partial(client_checks.check_serve_fabric_faults, shape=BURST_SHAPE),
     "serve_fabric_faults": client_checks.check_serve_fabric_faults,
     "serve_host_faults": client_checks.check_serve_host_faults,
     "serve_process_faults": client_checks.check_serve_process_faults,
@@ -40,6 +46,7 @@ CHECKS: dict[str, Callable[[TestBed], Counter[str]]] = {
     "takeover_sweep": partial(takeover_checks.check_takeover_faults, "sweep"),
     "takeover_forecast": partial(takeover_checks.check_takeover_faults, "forecast"),
     "takeover_workers": takeover_checks.check_overlapping_faults,
+    "takeover_quorums": takeover_checks.check_lasting_partition,
     "machine_records": machine_checks.check_machine_records,
     "libfabric_machine_records": machine_checks.check_libfabric_machine_records,
     "libfabric_udp": partial(provider_checks.check_udp_faults, FabricLoad),
@@ -47,8 +54,17 @@ CHECKS: dict[str, Callable[[TestBed], Counter[str]]] = {
     "libfabric_rollbacks": provider_checks.check_rollbacks,
     "mpi_udp": partial(provider_checks.check_udp_faults, MpiLoad),
     "mpi_serve": partial(provider_checks.check_serve_faults, MpiLoad),
+    "nccl_udp": partial(provider_checks.check_udp_faults, NcclLoad),
+    "nccl_serve": partial(provider_checks.check_serve_faults, NcclLoad),
+    "nccl_ended_ranks": partial(provider_checks.check_ended_ranks, NcclLoad),
+    "torch_udp": partial(provider_checks.check_udp_faults, TorchLoad),
+    "torch_serve": partial(provider_checks.check_serve_faults, TorchLoad),
+    "torch_ended_ranks": partial(provider_checks.check_ended_ranks, TorchLoad),
 }
-FILTERING_CHECK_PREFIXES = ("udp_network", "udp_late", "takeover_", "libfabric_", "mpi_")
+FILTERING_CHECK_PREFIXES = (
+    *("udp_network", "udp_late", "udp_burst", "takeover_"),
+    *("libfabric_", "mpi_", "nccl_", "torch_"),
+)
 SKIP_STATUS = 77
 NAMESPACE_VARIABLE = "CHECKER_HAS_OWN_NAMESPACE"
 NAMESPACE_LAUNCHER = (
@@ -89,6 +105,9 @@ def main() -> int:
     if not has_filter:
         print("no network namespace with nftables: no packet is filtered and no process cut off")
         names = [name for name in names if not name.startswith(FILTERING_CHECK_PREFIXES)]
+    if PYTHON_VARIABLE not in os.environ and any(name.startswith("torch_") for name in names):
+        print(f"{PYTHON_VARIABLE} is not set: the checks of PyTorch are skipped")
+        names = [name for name in names if not name.startswith("torch_")]
 
     status = 0 if names else SKIP_STATUS
     for name in names:

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from client_load import Client, ClientLoad
 from record_checker import count_outcomes, find_violations
 from record_model import Stream
+from stream_generator import LoadShape
 from test_bed import Cluster, TestBed, Violation
 
 Fault = Callable[[list[Stream]], None]
@@ -29,6 +30,7 @@ spines = 2
 planes = 4
 port_buffer = "32KiB"
 trimming = {trimming}
+{pod_keys}
 
 [transport]
 timeout = "{timeout}"
@@ -45,6 +47,7 @@ size = "32KiB"
 [output]
 writes = false
 """
+POD_KEYS = 'pods = 3\ncores = 2\ncore_link_delay = "5us"'
 
 # Together they leave plane 3 usable, so no write may fail.
 FABRIC_FAULTS = (
@@ -96,8 +99,8 @@ def make_udp_variables(bed: TestBed, timeout_ms: int) -> VariableSource:
     return get_variables
 
 
-def start_udp_load(bed: TestBed, timeout_ms: int) -> ClientLoad:
-    return ClientLoad(bed, make_udp_variables(bed, timeout_ms))
+def start_udp_load(bed: TestBed, timeout_ms: int, shape: LoadShape | None = None) -> ClientLoad:
+    return ClientLoad(bed, make_udp_variables(bed, timeout_ms), shape)
 
 
 def start_serve_cluster(
@@ -105,6 +108,7 @@ def start_serve_cluster(
 ) -> tuple[Cluster, VariableSource]:
     scenario = SERVE_SCENARIO.format(
         timeout="500us" if faults else "20ms",
+        pod_keys=POD_KEYS if bed.seed % 5 in (2, 4) else "",
         trimming=bed.random.choice(("true", "false")),
         path_label=bed.random.choice(("source-route", "entropy")),
     )
@@ -180,8 +184,8 @@ def run_process_faults(load: ClientLoad, faults: dict[str, Fault]) -> None:
         load.wait_for_recovery()
 
 
-def check_udp_network_faults(bed: TestBed) -> Counter[str]:
-    load = start_udp_load(bed, LONG_TIMEOUT_MS)
+def check_udp_network_faults(bed: TestBed, shape: LoadShape | None = None) -> Counter[str]:
+    load = start_udp_load(bed, LONG_TIMEOUT_MS, shape)
     plane = f"127.1.{bed.random.randrange(UDP_PLANE_COUNT)}.0/24"
     for rule in (
         f"ip daddr {plane} drop",
@@ -196,8 +200,8 @@ def check_udp_network_faults(bed: TestBed) -> Counter[str]:
     return judge_record(load)
 
 
-def check_udp_process_faults(bed: TestBed) -> Counter[str]:
-    load = start_udp_load(bed, SHORT_TIMEOUT_MS)
+def check_udp_process_faults(bed: TestBed, shape: LoadShape | None = None) -> Counter[str]:
+    load = start_udp_load(bed, SHORT_TIMEOUT_MS, shape)
     load.may_fail = True
     faults = list_client_faults(load)
     if bed.has_filter:
@@ -218,8 +222,9 @@ def check_udp_process_faults(bed: TestBed) -> Counter[str]:
     return judge_record(load)
 
 
-def check_serve_fabric_faults(bed: TestBed) -> Counter[str]:
-    cluster, load = start_serve_load(bed, LONG_TIMEOUT_MS)
+def check_serve_fabric_faults(bed: TestBed, shape: LoadShape | None = None) -> Counter[str]:
+    cluster, get_variables = start_serve_cluster(bed, LONG_TIMEOUT_MS)
+    load = ClientLoad(bed, get_variables, shape)
     for fault in bed.random.sample(FABRIC_FAULTS, len(FABRIC_FAULTS)):
         injection = cluster.start_injection(fault)
         load.run_round()

@@ -12,7 +12,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from record_model import Event, Record, Role, Status, Stream
-from stream_generator import LOAD_SHAPES, draw_stream, format_command
+from stream_generator import LOAD_SHAPES, LoadShape, draw_stream, format_command
 from test_bed import TestBed, Violation, wait_until
 
 LIBRARY_ERROR_STATUS = 10
@@ -37,9 +37,14 @@ class Client:
 class ClientLoad:
     """Keeps one client in each slot. `get_variables` gives a slot's options of libspray."""
 
-    def __init__(self, bed: TestBed, get_variables: Callable[[int], Mapping[str, str]]) -> None:
+    def __init__(
+        self,
+        bed: TestBed,
+        get_variables: Callable[[int], Mapping[str, str]],
+        shape: LoadShape | None = None,
+    ) -> None:
         self.bed = bed
-        self.shape = LOAD_SHAPES[(bed.seed - 1) % len(LOAD_SHAPES)]
+        self.shape = shape or LOAD_SHAPES[(bed.seed - 1) % len(LOAD_SHAPES)]
         self.record = Record(self.shape.draw_payload(bed.random))
         self.may_fail = False
         self.clients: list[Client] = []

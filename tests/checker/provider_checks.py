@@ -1,4 +1,4 @@
-"""Faults under the load of libfabric and MPI programs, over UDP and over `spray serve`.
+"""Faults under the load of libfabric, MPI, NCCL and PyTorch, over UDP and over `spray serve`.
 
 A failed peer stays failed for the life of a libfabric endpoint, so each fault that may cause an
 error meets new processes.
@@ -13,13 +13,16 @@ from functools import partial
 
 import client_checks
 from client_checks import LONG_TIMEOUT_MS, WORKER_COUNT, VariableSource
+from nccl_load import NcclLoad
 from provider_loads import FabricLoad, MpiLoad
 from test_bed import Cluster, TestBed, Violation
+from torch_load import TorchLoad
 
-Load = FabricLoad | MpiLoad
+Load = FabricLoad | MpiLoad | NcclLoad | TorchLoad
 Fault = Callable[[Load], None]
 
 SHORT_TIMEOUT_MS = 1500
+UNREACHED_TIMEOUT_MS = 900_000  # Beyond HANG_TIMEOUT_SECONDS.
 BRIEF_FAULT_SECONDS = 0.3
 LONG_FAULT_SECONDS = 1.5 * SHORT_TIMEOUT_MS / 1000
 
@@ -76,6 +79,23 @@ def check_udp_faults(load_type: type[Load], bed: TestBed) -> Counter[str]:
     for name, fault in faults.items():
         load = load_type(bed, make_variables(SHORT_TIMEOUT_MS))
         counts += run_load(bed, load, {name: fault}, may_fail=True)
+    return counts
+
+
+def check_ended_ranks(load_type: type[NcclLoad | TorchLoad], bed: TestBed) -> Counter[str]:
+    """With 2% loss, the peers of an aborted or a killed rank must fail before the timeout."""
+    bed.set_filter_rules("meta l4proto udp numgen random mod 100 < 2 drop")
+    counts: Counter[str] = Counter()
+    for signal_number in signal.SIGUSR1, signal.SIGKILL:
+        bed.log_action(signal_number.name)
+        load = load_type(bed, client_checks.make_udp_variables(bed, UNREACHED_TIMEOUT_MS))
+        load.wait_for_progress()
+        time.sleep(bed.random.uniform(0, 0.2))
+        load.signal_client(signal_number)
+        load.wait_for_progress()
+        if isinstance(load, NcclLoad):
+            load.check_other_communicator()
+        counts += load.finish_load(may_fail=True) + Counter(faults=1)
     return counts
 
 

@@ -38,7 +38,7 @@ namespace {
 
 using ByteSpan = std::span<std::uint8_t>;
 
-constexpr std::size_t kWindowSize = 8;
+constexpr std::size_t kMinWindowSize = 8;
 constexpr std::uint8_t kReusedByte = 0xEE;
 constexpr std::int64_t kPollTimeoutNs = 50'000'000;
 constexpr int kLibraryErrorStatus = 10;
@@ -209,7 +209,7 @@ class Client {
     }
     std::cin >> stream.key;
     check_result(spray_connect_peer(endpoint_, &address, &stream.peer));
-    post_writes(stream, kWindowSize);
+    post_writes(stream, std::max(kMinWindowSize, stream.writes.size() / 4));
   }
 
   void post_writes(Stream& stream, std::size_t max_count) {

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from record_model import GUARD_SIZE, Role, Stream, Write
 
 BOUNDARY_SIZES = (0, 1, 1023, 1024, 1025, 4095, 4096, 4097, 8192, 32768, 32769)
+MAX_SMALL_WRITE_SIZE = 1500
 
 
 class LoadShape(NamedTuple):
@@ -14,11 +15,14 @@ class LoadShape(NamedTuple):
     stream_length: int
     max_write_size: int
     min_write_size: int = 0
+    small_write_share: float = 0
 
     def draw_payload(self, random: Random) -> bytes:
         return random.randbytes(2 * self.max_write_size + GUARD_SIZE)
 
     def draw_size(self, random: Random) -> int:
+        if self.small_write_share and random.random() < self.small_write_share:
+            return int(MAX_SMALL_WRITE_SIZE ** random.random()) - 1
         if self.min_write_size:
             size_ratio = self.max_write_size / self.min_write_size
             return int(self.min_write_size * size_ratio ** random.random())
@@ -28,6 +32,8 @@ class LoadShape(NamedTuple):
 
 
 LOAD_SHAPES = (LoadShape(3, 24, 1 << 19), LoadShape(6, 32, 1 << 14), LoadShape(2, 16, 1 << 23))
+# A client keeps a quarter of a stream outstanding, so these writes share datagrams.
+BURST_SHAPE = LoadShape(3, 1200, 1 << 21, small_write_share=0.98)
 
 
 def draw_stream(

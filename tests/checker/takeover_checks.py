@@ -20,6 +20,7 @@ from virtual_machines import Machine
 PORT = 7000
 WORKER_TIMEOUT_SECONDS = 0.5
 ACTION_COUNT = 8
+PARTITION_PHASE_COUNT = 30
 MAX_INJECTION_COUNT = 40
 RETRY_STATUS = 3
 COMMAND_OPTIONS = {
@@ -340,3 +341,40 @@ def check_overlapping_faults(bed: TestBed) -> Counter[str]:
     cluster.wait_for_progress(float("inf"))
     replay_count = bed.count_log_matches("coordinator0", "the owners keep")
     return check_results(cluster, ["run"]) + Counter(replays_by_survivors=replay_count)
+
+
+def check_lasting_partition(bed: TestBed) -> Counter[str]:
+    """Both sides have a coordinator, and the partition outlasts the run. At most one may finish, and
+    the other may confirm no fault that the finished run lacks, not even later."""
+    (bed.directory / "job.toml").write_text(draw_scenario(bed))
+    cluster = TakeoverCluster(bed, ["run", "job.toml", "--set=job.steps=60"])
+    cluster.wait_for_progress(2)
+    cluster.inject_fault()
+    cluster.run_load(1)
+    machines = cluster.machines
+    workers = [machine for machine in cluster.worker_machines if machine not in machines[:2]]
+    count = bed.random.choice((len(workers) // 2, bed.random.randint(0, len(workers))))
+    side = [machines[0], *bed.random.sample(workers, count)]
+    bed.log_action(f"{[machine.name for machine in side]} are cut off")
+    for machine in machines:
+        machine.drop_packets_from(peer for peer in machines if (peer in side) != (machine in side))
+    cluster.start_coordinator(1)
+    for _ in range(PARTITION_PHASE_COUNT):
+        cluster.run_load(3)
+        if not cluster.finished_indices and bed.random.random() < 0.05:
+            bed.log_action("a worker restarts")
+            bed.random.choice(list(cluster.workers.values())).kill()
+    if not cluster.finished_indices:
+        bed.log_action("the partition heals")
+        cluster.counts["healed_partitions"] += 1
+        for machine in machines:
+            machine.drop_packets_from([])
+        cluster.wait_for_progress(float("inf"))
+        return check_results(cluster, ["run"])
+    cluster.inject_fault()
+    time.sleep(8 * WORKER_TIMEOUT_SECONDS)
+    cluster.supervise_processes()
+    counts = check_results(cluster, ["run"])
+    if len(cluster.finished_indices) != 1 or counts["faults_of_other_side"]:
+        raise Violation("18: both sides of a partition have finished or confirmed a fault")
+    return counts + Counter([f"finished_by_coordinator_{cluster.finished_indices.pop()}"])
