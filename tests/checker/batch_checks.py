@@ -114,6 +114,11 @@ def draw_scenario(bed: TestBed) -> str:
     )
 
 
+def list_pipelining_options(bed: TestBed) -> list[str]:
+    """The default may never pipeline the rounds of so small a run."""
+    return ["--pipelining=on"] if bed.seed % 2 == 0 else []
+
+
 def compare_results(directory: Path, expected_directory: Path) -> None:
     names = ["writes.csv", "throughput.csv", "suspects.csv", "scenario.toml", "summary.json"]
     for name in names + [path.name for path in expected_directory.glob("links.csv")]:
@@ -221,6 +226,7 @@ def check_batch_run(bed: TestBed, has_relays: bool, fired_counts: Counter[str]) 
         f"--spares={bed.random.choice((2, 4) if has_relays else (0, 1))}",
         *(["--use-all-workers"] if has_relays else []),
         f"--recovery={bed.random.choice(('replay', 'survivors', 'replicas', 'rollback'))}",
+        *list_pipelining_options(bed),
         has_host_names=has_relays,
     )
     faults = BatchFaults(cluster)

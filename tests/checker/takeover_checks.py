@@ -13,7 +13,7 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-from batch_checks import CHECKPOINT_PATTERN, compare_results, draw_scenario
+from batch_checks import CHECKPOINT_PATTERN, compare_results, draw_scenario, list_pipelining_options
 from test_bed import EPOCH_PATTERN, TestBed, Violation, wait_until
 from virtual_machines import Machine
 
@@ -58,6 +58,7 @@ class TakeoverCluster:
             f"--checkpoint-interval={choose((50, 200))}ms",
             f"--recovery={choose(('replay', 'survivors', 'replicas', 'rollback'))}",
             *(["--spares=1"] if bed.random.random() < 0.3 else []),
+            *list_pipelining_options(bed),
         ]
         bed.log_action(f"{self._arguments}, workers from {first_index}, {self._zone_count} zones")
         self.workers = {machine: self.start_worker(machine) for machine in self.worker_machines}
