@@ -162,6 +162,10 @@ void MessageReceiver::fail_receives(spray_write_status status) {
 
 void MessageReceiver::add_ready_completion(std::uint64_t sequence,
                                            const std::optional<Completion>& entry) {
+  if (entry && pending_completions_.empty() && !awaits_receipt(sequence)) {
+    context_.receive_completions.push_back(*entry);
+    return;
+  }
   pending_completions_[sequence] = {entry, true};
   report_completions();
 }

@@ -33,9 +33,6 @@ constexpr std::uint32_t kMinWriteCountForHold = 2;
 
 // While one plane is read on a prediction, a datagram on another waits this long at most.
 constexpr std::chrono::microseconds kMaxPredictionTime{20};
-// A caller polls until its queue is empty before it replies. In such an exchange, the next datagram
-// cannot follow this soon after a completion.
-constexpr std::chrono::microseconds kMinPredictedGap{3};
 
 // With this many completions unpolled, the driver drops data, so that peers cannot exhaust memory.
 constexpr std::size_t kMaxCompletionCount = std::size_t{2} * SPRAY_MAX_OUTSTANDING_WRITES;
@@ -156,8 +153,12 @@ bool Driver::post_writes(std::span<const spray_write> writes, bool may_hold) {
     return true;
   }
   if ((hold_end_time_ != WallTime::max() || endpoint_.get_next_deadline() <= clock_.get_time()) &&
-      (!deferral_time_ || wall_time_ > *deferral_time_ + kMaxReplyDelay)) {
+      !is_awaiting_reply()) {
     receive_round();  // As in make_progress.
+  }
+  if (!postponed_acks_.empty()) {
+    send_batch(/*holds_acks=*/true);  // A write may have to wait for `postponed_acks_`.
+    handle_postponed_acks();
   }
   send_batch();
   return false;
@@ -174,23 +175,39 @@ spray_counters Driver::get_counters() const {
 bool Driver::make_progress(bool defers_sending) {
   // Receiving comes first, so that no timer expires on an acknowledgement that has arrived.
   advance_clock();
-  if (defers_sending && deferral_time_ && wall_time_ < *deferral_time_ + kMinPredictedGap &&
-      receiver_.has_prediction()) {
+  // A caller polls until its queue is empty before it replies. In such an exchange, the next
+  // datagram follows that reply.
+  if (std::exchange(skips_next_poll_, false) && defers_sending && is_awaiting_reply()) {
     return false;
   }
-  const bool has_received = can_skip_round() ? receive_predicted_message() : receive_round();
+  handle_postponed_acks();
+  const bool has_received = can_skip_round()
+                                ? receive_predicted_message(defers_sending && !deferral_time_)
+                                : receive_round();
   if (defers_sending && has_received && !deferral_time_) {
     has_new_receive_completion_ = false;
     collect_completions();
     if (has_new_receive_completion_) {
       visible_completion_count_ = completions_.get_size();
       deferral_time_ = wall_time_;
+      skips_next_poll_ = receiver_.has_prediction();
       return true;
     }
   }
-  return send_batch(/*holds_acks=*/defers_sending && !has_received && deferral_time_ &&
-                    wall_time_ <= *deferral_time_ + kMaxReplyDelay) ||
+  handle_postponed_acks();
+  return send_batch(/*holds_acks=*/defers_sending && !has_received && is_awaiting_reply()) ||
          has_received;
+}
+
+bool Driver::is_awaiting_reply() const {
+  return deferral_time_ && wall_time_ <= *deferral_time_ + kMaxReplyDelay;
+}
+
+void Driver::handle_postponed_acks() {
+  for (const transport::DecodedPacket& ack : postponed_acks_) {
+    handle_packet(ack, {});
+  }
+  postponed_acks_.clear();
 }
 
 // The ACKs of a deferred batch are due, but they are no timer.
@@ -200,12 +217,14 @@ bool Driver::can_skip_round() const {
          (deferral_time_ || endpoint_.get_next_deadline() > clock_.get_time());
 }
 
-bool Driver::receive_predicted_message() {
+bool Driver::receive_predicted_message(bool postpones_acks) {
   const std::span datagrams = receiver_.receive_predicted_message();
   if (datagrams.empty()) {
     return false;
   }
+  postpones_acks_ = postpones_acks;
   handle_datagrams(datagrams);
+  postpones_acks_ = false;
   finish_round();
   return true;
 }
@@ -225,6 +244,7 @@ std::optional<WallTime> Driver::continue_close() {
 }
 
 bool Driver::receive_round() {
+  handle_postponed_acks();
   round_time_ = wall_time_;
   const std::size_t query_count = deferred_queries_.size();
   const PlaneMask readable_planes = receiver_.poll_planes();
@@ -440,7 +460,9 @@ bool Driver::handle_packets(NicId source, const ReceivedDatagram& datagram) {
       flow_control_.send_keepalive(source, datagram.plane, wall_time_);
     } else {
       packet->member.marks = 0;  // The bytes after a control packet are not its payload.
-      if (packet->header.kind != transport::PacketKind::kQuery) {
+      if (postpones_acks_ && packet->header.kind == transport::PacketKind::kAck) {
+        postponed_acks_.push_back(*packet);
+      } else if (packet->header.kind != transport::PacketKind::kQuery) {
         handle_packet(*packet, {});
       } else if (deferred_queries_.size() < kMaxDeferredQueryCount) {
         deferred_queries_.push_back({*packet, datagram.arrival_time, ~PlaneMask{0}});

@@ -61,6 +61,8 @@ class Driver {
     return receiver_.get_poll_descriptors();
   }
 
+  // Of the latest make_progress or post_writes.
+  [[nodiscard]] WallTime get_wall_time() const { return wall_time_; }
   // Of the latest reading of all sockets.
   [[nodiscard]] WallTime get_round_time() const { return round_time_; }
   // Whether post_writes has held a write for as long as it may.
@@ -86,7 +88,7 @@ class Driver {
   void check_peer(spray_peer peer) const;
   [[nodiscard]] Picoseconds get_protocol_deadline() const {
     if (!deferred_queries_.empty() || visible_completion_count_ != completions_.get_size() ||
-        (posts_.has_new_writes() && !is_closing_) || !sender_.is_empty()) {
+        (posts_.has_new_writes() && !is_closing_) || !sender_.is_empty() || !postponed_acks_.empty()) {
       return Picoseconds{0};
     }
     return std::min({endpoint_.get_next_deadline(), flow_control_.get_next_deadline(),
@@ -96,8 +98,11 @@ class Driver {
   // Returns whether a socket was readable.
   bool receive_round();
   [[nodiscard]] bool can_skip_round() const;
-  // Returns whether there was one.
-  bool receive_predicted_message();
+  // Returns whether there was one. With `postpones_acks`, its ACKs go to `postponed_acks_`.
+  bool receive_predicted_message(bool postpones_acks);
+  void handle_postponed_acks();
+  // Whether a deferred batch still waits for a post.
+  [[nodiscard]] bool is_awaiting_reply() const;
   void finish_round();
   // Handles those of the first `count` deferred queries that no earlier datagram can follow.
   void handle_deferred_queries(std::size_t count);
@@ -144,6 +149,10 @@ class Driver {
   std::size_t visible_completion_count_ = 0;
   std::deque<DeferredQuery> deferred_queries_;
   std::optional<WallTime> deferral_time_;  // Set while a batch is deferred.
+  // They arrived with a request, whose reply leaves sooner if they are handled after it.
+  std::vector<transport::DecodedPacket> postponed_acks_;
+  bool postpones_acks_ = false;
+  bool skips_next_poll_ = false;
   WallTime hold_end_time_ = WallTime::max();
   WallTime round_time_ = WallTime::min();
   bool has_new_receive_completion_ = false;

@@ -49,9 +49,16 @@ class PollingScope {
   }
   PollingScope(const PollingScope&) = delete;
   PollingScope& operator=(const PollingScope&) = delete;
-  ~PollingScope() { polling_end_.store(Clock::now() + kPollingGap, std::memory_order_relaxed); }
+  ~PollingScope() {
+    polling_end_.store((end_time_ ? *end_time_ : Clock::now()) + kPollingGap,
+                       std::memory_order_relaxed);
+  }
+
+  // Saves the destructor a reading of the clock.
+  void set_end_time(WallTime time) { end_time_ = time; }
 
  private:
+  std::optional<WallTime> end_time_;
   std::atomic<WallTime>& polling_end_;
 };
 
@@ -130,11 +137,12 @@ class UdpBackend final : public backend::Backend {
       std::optional<PollingScope> polling(polling_end_);
       auto lock = lock_driver();
       check_failure();
-      const WallTime start_time = Clock::now();
-      const bool has_backlog = driver_.has_completion() && !driver_.has_overdue_post(start_time);
+      WallTime now = driver_.has_completion() ? Clock::now() : WallTime::min();
+      const bool has_backlog = driver_.has_completion() && !driver_.has_overdue_post(now);
       const bool is_active = has_backlog || driver_.make_progress(defers_acknowledgements_);
       const std::size_t count = driver_.take_completions(completions);
-      const WallTime now = Clock::now();
+      const WallTime start_time = std::max(now, driver_.get_wall_time());
+      now = is_active && !has_backlog ? Clock::now() : start_time;
       last_call_time_.store(now, std::memory_order_relaxed);
       if (!has_backlog) {
         max_standby_end_.store(now + kMaxProgressGap, std::memory_order_relaxed);
@@ -144,6 +152,7 @@ class UdpBackend final : public backend::Backend {
         spin_policy_.record_activity(start_time);
       }
       if (count != 0 || now >= deadline) {
+        polling->set_end_time(now);
         return count;
       }
       if (is_active) {
