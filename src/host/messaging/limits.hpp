@@ -8,7 +8,7 @@
 namespace spray::messaging {
 
 // Covers the endpoint name, the records and the notifications.
-inline constexpr std::uint8_t kProtocolVersion = 3;
+inline constexpr std::uint8_t kProtocolVersion = 4;
 
 // An endpoint divides kTotalRingSize among its peers' receive rings, within these bounds.
 inline constexpr std::size_t kTotalRingSize = 64 << 20;

@@ -64,7 +64,8 @@ bool MessageSender::append_eager_message(const Operation& operation, RecordHeade
   } else if (!operation.reports_success) {
     header.flags |= RecordHeader::kIsUnreported;
   }
-  WriteQueue::Entry* entry = ring_.append_record(header, operation.buffer);
+  // A send with a receipt can fail before its write has ended.
+  WriteQueue::Entry* entry = ring_.append_record(header, operation.buffer, /*is_payload_stable=*/!needs_receipt && !is_tentative && !operation.is_injected);
   if (entry == nullptr) {
     return false;
   }

@@ -56,7 +56,7 @@ enum class NotificationKind : std::uint8_t {
   kRingRecall,    // Asks for kRingRelease.
   kRingRelease,   // No further record goes to the ring.
   kRingCredit,    // Value: bytes of the ring that have become free.
-  kRecords,       // The write holds whole records. Value: its offset in the ring.
+  kRecords,       // The write holds whole records. Value: its offset in the ring, and kIsSplit.
   kBufferCredit,  // Value: bytes of eager messages that are no longer buffered.
   kReceipt,       // Value: the number of processed payloads and messages with kNeedsReceipt.
   kPayload,       // The oldest granted message is placed. Value: its id.
@@ -80,6 +80,9 @@ inline constexpr int kNotificationValueBitCount = 28;
 inline constexpr std::uint32_t kNotificationValueMask = (1U << kNotificationValueBitCount) - 1;
 static_assert(static_cast<int>(NotificationKind::kPeerStatus) <
               1 << (32 - kNotificationValueBitCount));
+
+// In the value of kRecords: the write is a record's payload, and the previous write its header.
+inline constexpr std::uint32_t kIsSplit = 1U << (kNotificationValueBitCount - 1);
 
 struct Notification {
   NotificationKind kind;

@@ -5,13 +5,14 @@
 namespace spray::messaging {
 namespace {
 
-// Joining longer records would copy them again as their buffer grows, and save no packet.
+// Joining longer records would copy them again as their buffer grows, and save no packet. The copy
+// of a longer payload costs more than a separate write for its header.
 constexpr std::size_t kMaxJoinedSize = 32 << 10;
 
 }  // namespace
 
 WriteQueue::Entry* RingWriter::append_record(RecordHeader header,
-                                             std::span<const std::byte> payload) {
+                                             std::span<const std::byte> payload, bool is_payload_stable) {
   if (!std::exchange(is_requested_, true)) {
     writes_.append_notification({NotificationKind::kRingRequest});
   }
@@ -23,6 +24,18 @@ WriteQueue::Entry* RingWriter::append_record(RecordHeader header,
     return nullptr;
   }
   const std::size_t offset = is_wrapping ? 0 : offset_;
+  header.stream_offset = stream_offset_;
+  stream_offset_ += static_cast<std::uint32_t>(size);
+  offset_ = offset + size;
+  free_size_ -= required_size;
+  const auto header_bytes = std::as_bytes(std::span{&header, 1});
+  if (is_payload_stable && size > kMaxJoinedSize) {
+    writes_.append_write({key_, offset}, {}, std::nullopt)
+        .staged_bytes.assign(header_bytes.begin(), header_bytes.end());
+    return &writes_.append_write(
+        {key_, offset + sizeof(header)}, payload,
+        Notification{NotificationKind::kRecords, static_cast<std::uint32_t>(offset) | kIsSplit});
+  }
   WriteQueue::Entry* entry = writes_.find_last_deferred_entry();
   if (entry == nullptr || entry->write.key != key_ || entry->staged_bytes.empty() || is_wrapping ||
       entry->staged_bytes.size() + size > kMaxJoinedSize) {
@@ -31,13 +44,9 @@ WriteQueue::Entry* RingWriter::append_record(RecordHeader header,
         Notification{NotificationKind::kRecords, static_cast<std::uint32_t>(offset)});
     entry->staged_bytes.reserve(size);
   }
-  header.stream_offset = stream_offset_;
-  stream_offset_ += static_cast<std::uint32_t>(size);
-  for (const auto bytes : {std::as_bytes(std::span{&header, 1}), payload}) {
+  for (const auto bytes : {header_bytes, payload}) {
     entry->staged_bytes.insert(entry->staged_bytes.end(), bytes.begin(), bytes.end());
   }
-  offset_ = offset + size;
-  free_size_ -= required_size;
   return entry;
 }
 
