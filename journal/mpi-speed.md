@@ -1,6 +1,6 @@
 # MPI on UDP beside tcp;ofi_rxm
 
-The target was to be level from 1 to 64 MB, and twice as fast with 1% loss. docs/mpi.md has the final tables: on one machine 8 of the 9 cells
+The target was to be level from 1 to 64 MB, and twice as fast with 1% loss. The last section has the final tables: on one machine 8 of the 9 cells
 are level, and all 9 reach twice. Up to "Measuring", this entry describes version 0.2.0, which had 5 and 6. The first measurement, with 4 ranks, had all-to-all at 0.5 to 0.6 of TCP's speed, and a 1 MiB all-reduce
 at 0.54 without loss and 0.99 with it.
 
@@ -135,3 +135,83 @@ so `bench/mpi/pmi_rendezvous.cpp` lets separately started ranks exchange address
 A trial on other machines, with one or two runs a cell, had slower tunnels: 18 to 55 MB/s. The speedups were 0.81 to 0.92 in bandwidth, 0.81 and 1.13 in all-to-all and 1.88 and 1.55 in all-reduce, at 1 and 8 MiB.
 Only the slow first iterations of the 1 MiB all-to-all repeat between the two sets. One plane and one port (0.71) or one thread (0.72) did not help. It does not appear behind a local token bucket
 of 800 Mbit/s without delay (85 ms against TCP's 183), so the windows' growth under the tunnels' varying delay is the suspect.
+
+## The tables of release 0.3.0
+
+They were measured with `bench/mpi/mpi_comparison.py` before the work on small messages.
+
+### One machine
+
+As root, `bench/mpi/mpi_comparison.py` runs the traffic patterns of the OSU micro-benchmarks, and checks the data. Each rank is a network namespace with one
+bridged link of MTU 1500. The collectives have 8 ranks, and an all-to-all's size is for each pair. TCP uses BBR.
+The lossy links have no segmentation offload, so that a loss is one packet; that alone slows both several times.
+
+Median and range of three alternating runs, on an otherwise idle virtual machine with 32 AMD EPYC cores. This table and that of eight machines were measured without
+the [receipt](../src/host/messaging/README.md) of a rendezvous. On a busy machine it adds 9 to 16% to the times of 1 MiB without loss, and up to 6% with loss. They also precede the round trip for which the receive waits for that receipt's acknowledgement.
+
+| Test | Size | spray | TCP | Speedup | spray, 1% loss | TCP, 1% loss | Speedup |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Latency, us | 8 B | 21.7 (21.2-23.2) | 13.8 (11.9-14.6) | 0.64 | 25.2 (23.4-25.9) | 1,927 (1,236-2,001) | 76 |
+| Latency, us | 64 KiB | 64.4 (62.1-68.9) | 77.3 (58.2-81.3) | 1.20 | 208 (206-251) | 5,549 (3,737-15,316) | 27 |
+| Bandwidth, MB/s | 1 KiB | 94.1 (93.0-101.0) | 91.3 (83.0-93.5) | 1.03 | 76.0 (75.4-80.0) | 8.9 (8.0-9.8) | 8.54 |
+| Bandwidth, MB/s | 64 KiB | 864 (793-1,265) | 2,022 (1,650-2,140) | 0.43 | 333 (294-378) | 114 (99-121) | 2.92 |
+| Bandwidth, MB/s | 1 MiB | 3,736 (3,403-3,852) | 1,956 (1,873-1,992) | 1.91 | 916 (867-934) | 265 (208-278) | 3.46 |
+| Bandwidth, MB/s | 8 MiB | 3,969 (3,544-3,982) | 2,317 (2,013-2,323) | 1.71 | 941 (912-1,027) | 229 (213-281) | 4.11 |
+| Bandwidth, MB/s | 64 MiB | 3,908 (3,822-4,065) | 1,885 (1,845-2,010) | 2.07 | 969 (927-1,003) | 210 (209-218) | 4.61 |
+| All-to-all, us | 8 B | 219 (199-222) | 141 (117-147) | 0.64 | 300 (270-301) | 1,402 (1,250-6,040) | 4.67 |
+| All-to-all, us | 64 KiB | 923 (752-1,126) | 889 (737-939) | 0.96 | 3,330 (3,016-3,572) | 72,618 (71,894-82,305) | 22 |
+| All-to-all, ms | 1 MiB | 7.4 (7.2-7.6) | 8.1 (8.0-8.2) | 1.09 | 23.0 (23.0-23.1) | 142 (116-239) | 6.18 |
+| All-to-all, ms | 8 MiB | 44.2 (44.0-48.4) | 62.1 (60.6-66.9) | 1.41 | 133 (125-139) | 435 (427-533) | 3.28 |
+| All-to-all, ms | 64 MiB | 335 (316-359) | 448 (432-449) | 1.34 | 983 (936-1,080) | 2,162 (2,028-2,273) | 2.20 |
+| All-reduce, us | 8 B | 134 (113-140) | 77.3 (77.2-79.7) | 0.58 | 148 (145-181) | 2,721 (1,105-4,206) | 18 |
+| All-reduce, us | 64 KiB | 424 (416-453) | 421 (400-425) | 0.99 | 959 (957-1,185) | 34,391 (32,336-64,824) | 36 |
+| All-reduce, ms | 1 MiB | 2.4 (2.4-2.4) | 1.9 (1.8-2.2) | 0.80 | 9.6 (9.4-11.0) | 102 (84-136) | 11 |
+| All-reduce, ms | 8 MiB | 16.5 (15.0-17.1) | 21.4 (20.6-21.9) | 1.29 | 40.0 (38.1-59.4) | 355 (189-542) | 8.88 |
+| All-reduce, ms | 64 MiB | 157 (155-173) | 199 (189-202) | 1.26 | 309 (284-403) | 1,482 (1,150-1,731) | 4.80 |
+
+`--osu DIRECTORY` runs the OSU programs themselves. These are the speedups with OSU 7.4, the receipt and `--ranks 4`, and `--osu-mib 128` with loss: medians of three alternating runs
+on the same kind of machine, at a load of 8 to 13 without loss and 25 to 40 with it.
+
+| Test | 1 MiB | 8 MiB | 64 MiB | 1 MiB, 1% loss | 8 MiB, 1% loss | 64 MiB, 1% loss |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `osu_bw` | 2.10 | 2.77 | 3.02 | 2.19 | 3.33 | 2.34 |
+| `osu_alltoall` | 1.27 | 1.88 | 1.99 | 2.63 | 2.27 | 2.00 |
+| `osu_allreduce` | 0.65 | 1.72 | 1.32 | 3.63 | 4.13 | 3.75 |
+
+The processor is the limit. spray computes a checksum at both ends, and copies each byte once more than TCP. Each announcement, grant, receipt and ACK costs a send of about 9 us,
+unless two share one.
+
+### Eight machines
+
+Each machine runs one rank with the command below. The ranks exchange their addresses through rank 0, on unauthenticated TCP ports from 7600, and need neither
+mpirun nor a remote shell. This works with Open MPI 4.
+
+```sh
+bench/mpi/mpi_comparison.py --rendezvous RANK_0_HOST --rank RANK --interface eth0 --osu DIRECTORY --osu-mib 64
+```
+
+OSU 7.4 on virtual machines with 4 cores; median and range of three alternating runs, with `--osu-mib 8` below 1 MiB. The links are tunnels of MTU 1500 that use the machines' own
+cores. They limit both transports, and their speed varies between runs, as do the processors.
+
+| Test | Size | spray | TCP | Speedup |
+| --- | ---: | ---: | ---: | ---: |
+| Latency, us | 8 B | 692 (685-693) | 663 (642-687) | 0.96 |
+| Latency, us | 64 KiB | 1,360 (1,340-1,368) | 2,616 (2,579-2,984) | 1.92 |
+| Bandwidth, MB/s | 8 B | 0.2 (0.2-0.3) | 0.3 (0.3-0.3) | 0.82 |
+| Bandwidth, MB/s | 64 KiB | 129 (126-144) | 132 (60-135) | 0.98 |
+| Bandwidth, MB/s | 1 MiB | 167 (111-185) | 121 (111-149) | 1.37 |
+| Bandwidth, MB/s | 8 MiB | 133 (101-137) | 133 (130-160) | 0.99 |
+| Bandwidth, MB/s | 64 MiB | 151 (139-179) | 133 (124-142) | 1.13 |
+| All-to-all, ms | 8 B | 3.0 (2.7-3.3) | 2.1 (1.6-2.1) | 0.68 |
+| All-to-all, ms | 64 KiB | 7.0 (6.7-7.2) | 9.6 (9.0-9.9) | 1.38 |
+| All-to-all, ms | 1 MiB | 170 (139-204) | 103 (97-123) | 0.60 |
+| All-to-all, ms | 8 MiB | 779 (609-807) | 788 (731-807) | 1.01 |
+| All-to-all, ms | 64 MiB | 5,049 (4,509-5,659) | 5,762 (5,002-6,150) | 1.14 |
+| All-reduce, ms | 8 B | 3.1 (3.0-3.2) | 2.9 (2.7-3.0) | 0.96 |
+| All-reduce, ms | 64 KiB | 11.0 (10.5-11.4) | 12.9 (11.9-13.3) | 1.17 |
+| All-reduce, ms | 1 MiB | 108 (98-121) | 114 (88-134) | 1.05 |
+| All-reduce, ms | 8 MiB | 520 (513-1,092) | 544 (449-832) | 1.05 |
+| All-reduce, ms | 64 MiB | 5,835 (3,461-6,000) | 4,453 (3,420-5,866) | 0.76 |
+
+A run of 64 MiB times one iteration, and one of the 1 MiB all-to-all nine. With 57 iterations, that speedup is 0.94 (two runs).
+Where the link alone is the limit, the ceiling is 0.96: a packet carries 1,392 bytes, and TCP's 1,448.

@@ -49,3 +49,19 @@ Gloo alone varied from 109 to 269 ms. Pinning the ranks to 8 of its cores made b
 
 The better place for this is libspray, where MPI and NCCL would gain too: several receiving threads behind one address. All figures here and in docs/pytorch.md precede
 its receive threads, so one endpoint deserves another measurement.
+
+## The first measurement beside Gloo
+
+As root, `bench/torch/torch_comparison.py PYTHON [--loss-percent 1]` times four ranks in network namespaces, with one bridged link of MTU 1500, and checks the results.
+The lossy links have no segmentation offload, so that a loss is one packet. Milliseconds on an otherwise idle virtual machine with 32 AMD EPYC cores; median and range of three alternating turns.
+
+| Collective | Size | spray | Gloo | Speedup | spray, 1% loss | Gloo, 1% loss | Speedup |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| All-reduce | 64 B | 1.0 (1.0-1.1) | 3.0 (3.0-3.3) | 3.1 | | | |
+| All-reduce | 1 MiB | 3.4 (3.4-3.5) | 4.5 (4.2-4.5) | 1.3 | 8.2 (8.1-8.3) | 17 (16-19) | 2.1 |
+| All-reduce | 64 MiB | 49 (44-51) | 122 (113-127) | 2.5 | 118 (117-124) | 506 (482-940) | 4.3 |
+| All-to-all | 1 MiB | 1.8 (1.7-1.8) | 1.8 (1.8-1.9) | 1.0 | 4.1 (4.0-4.1) | 7.1 (6.1-209) | 1.7 |
+| All-to-all | 64 MiB | 23 (23-26) | 68 (68-69) | 2.9 | 68 (68-70) | 273 (240-409) | 4.0 |
+
+**The gain without loss comes from more cores.** With 4 cores and 2 threads for each rank, the 64 MiB all-reduce has a speedup of 1.9, and with 2 cores and 1 thread 1.1.
+spray takes about 1.5 times Gloo's processor time.

@@ -2,7 +2,7 @@
 
 - **Found by** an independent test of [the fix for one-way planes](udp-opposite-one-way-planes.md).
 - **Cause.** The transport verifies a pair of routes with one request and its answer. Its requests back off, so one timeout tries a few dozen of the 32 x 32 pairs.
-- **Fix.** After a third of the timeout without progress, the driver [tests each direction by itself](../../docs/udp.md#route-search), with 3 x 32 datagrams. Both ends then use the routes that worked.
+- **Fix.** After a third of the timeout without progress, the driver [tests each direction by itself](../../src/host/udp/README.md#route-search), with 3 x 32 datagrams. Both ends then use the routes that worked.
   A pause of flow control lasts at most a quarter of the timeout, so it starts no search.
 
 Two processes behind a TUN switch, with a timeout of 2 s and three writes of 64 B or 1 MiB. Seeds with a timeout, or with no completion in 60 s:

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <type_traits>
 
-// The records and notifications of the message protocol, which docs/libfabric.md describes.
+// The records and notifications of the message protocol, which README.md describes.
 namespace spray::messaging {
 
 enum class RecordKind : std::uint16_t {

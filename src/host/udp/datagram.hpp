@@ -16,7 +16,7 @@
 #include "host/udp/socket_address.hpp"
 #include "transport/packet.hpp"
 
-// The formats that UDP adds to the transport's wire format. docs/udp.md specifies them.
+// The formats that UDP adds to the transport's wire format. README.md specifies them.
 namespace spray::udp {
 
 static_assert(std::endian::native == std::endian::little, "the formats are little-endian");

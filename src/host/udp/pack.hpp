@@ -5,7 +5,7 @@
 #include "transport/packet.hpp"
 
 // A pack is a write of the transport, one packet long, that carries several small writes of the
-// application with one key. Its immediate is their number. docs/udp.md specifies the format.
+// application with one key. Its immediate is their number. README.md specifies the format.
 namespace spray::udp {
 
 // Marks a pack in DataFields::remote_offset. The other bits only keep packs from overlapping.

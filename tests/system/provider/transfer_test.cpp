@@ -76,6 +76,25 @@ TEST_F(ProviderTransferTest, DeliversSmallAndLargeMessagesInOrder) {
   }
 }
 
+// Messages above 32 KiB have a separate write for their header, and smaller ones share writes.
+TEST_F(ProviderTransferTest, KeepsEagerMessagesWhoseSourceChangesAfterTheCompletion) {
+  constexpr std::array<std::size_t, 6> kSizes = {65'536, 8, 32'720, 32'721, 0, kMaxEagerSize};
+  constexpr std::size_t kCount = 10 * kSizes.size();  // More than a turn of the ring.
+  for (std::size_t index = 0; index < kCount; ++index) {
+    post_send(index, kSizes[index % kSizes.size()]);
+  }
+  for (std::size_t index = 0; index < kCount; ++index) {
+    ASSERT_EQ(sender_.wait_for_entry().err, 0);
+  }
+  source_ = std::vector<std::byte>(kBufferSize);
+  FabricNode::poll_all_nodes();
+  source_ = generate_bytes(kBufferSize, 1);
+
+  for (std::size_t index = 0; index < kCount; ++index) {
+    expect_message(index, kSizes[index % kSizes.size()]);
+  }
+}
+
 TEST_F(ProviderTransferTest, HoldsPayloadsAtSenderOnceReceiverHasBufferedItsLimit) {
   constexpr std::size_t kSize = 100'000;
   constexpr std::size_t kBufferedCount = messaging::kMaxBufferedSize / kSize;

@@ -204,6 +204,39 @@ TEST_F(BatchTest, AReplyCarriesTheDeferredAck) {
   EXPECT_EQ(client.get_counters().malformed_datagrams, 0);
 }
 
+// Each reply overlaps its sender's previous write, whose ACK arrives with the request.
+TEST_F(BatchTest, AReplyThatDependsOnAPostponedAckLeavesInItsPost) {
+  std::array drivers{Driver(make_options()), Driver(make_options())};
+  std::array<std::uint32_t, 2> regions{};
+  std::array<std::uint32_t, 2> send_counts{};
+  std::array<std::uint32_t, 200> sources{};
+  for (std::size_t side = 0; side < 2; ++side) {
+    ASSERT_TRUE(
+        drivers[side].register_region(1, std::as_writable_bytes(std::span(&regions[side], 1))));
+  }
+  const auto deadline = std::chrono::steady_clock::now() + test::kTestTimeout;
+  for (std::uint32_t index = 0; index < sources.size(); ++index) {
+    const std::size_t side = (index + 1) % 2;
+    Driver& source = drivers[index % 2];
+    sources[index] = index;
+    source.post_writes(
+        std::array{test::make_write(source.connect_peer(drivers[side].get_address()), 1, 0,
+                                    std::as_bytes(std::span(&sources[index], 1)), index)});
+
+    for (spray_completion completion{}; completion.kind != SPRAY_COMPLETION_RECEIVE;) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline) << "write " << index;
+      if (drivers[side].take_completions({&completion, 1}) == 0) {
+        drivers[side].make_progress(/*defers_sending=*/true);
+      } else if (completion.kind == SPRAY_COMPLETION_SEND) {
+        ASSERT_EQ(completion.status, SPRAY_WRITE_OK);
+        ASSERT_EQ(completion.context, 2 * send_counts[side]++ + side);
+      }
+    }
+    ASSERT_EQ(regions[side], index);
+  }
+  EXPECT_GE(std::ranges::min(send_counts), sources.size() / 2 - 2);
+}
+
 TEST_F(BatchTest, ADriverAnswersAllPeersOfARoundBeforeTheNext) {
   Driver driver(make_options());
   const EndpointAddress driver_address = decode_address(driver.get_address()).value();
