@@ -127,7 +127,8 @@ void Channel::handle_notification(Notification notification, std::uint64_t size)
       receive_ring_.reset();
       break;
     case kRecords:
-      handle_records(value & ~kIsSplit, size + ((value & kIsSplit) != 0 ? sizeof(RecordHeader) : 0));
+      handle_records(value & ~kIsSplit,
+                     size + ((value & kIsSplit) != 0 ? sizeof(RecordHeader) : 0));
       break;
     case kBufferCredit:
       sender_.handle_buffer_credit(value);

@@ -65,7 +65,9 @@ bool MessageSender::append_eager_message(const Operation& operation, RecordHeade
     header.flags |= RecordHeader::kIsUnreported;
   }
   // A send with a receipt can fail before its write has ended.
-  WriteQueue::Entry* entry = ring_.append_record(header, operation.buffer, /*is_payload_stable=*/!needs_receipt && !is_tentative && !operation.is_injected);
+  WriteQueue::Entry* entry =
+      ring_.append_record(header, operation.buffer, /*is_payload_stable=*/!needs_receipt &&
+                                                        !is_tentative && !operation.is_injected);
   if (entry == nullptr) {
     return false;
   }

@@ -12,7 +12,8 @@ constexpr std::size_t kMaxJoinedSize = 32 << 10;
 }  // namespace
 
 WriteQueue::Entry* RingWriter::append_record(RecordHeader header,
-                                             std::span<const std::byte> payload, bool is_payload_stable) {
+                                             std::span<const std::byte> payload,
+                                             bool is_payload_stable) {
   if (!std::exchange(is_requested_, true)) {
     writes_.append_notification({NotificationKind::kRingRequest});
   }

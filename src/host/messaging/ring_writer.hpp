@@ -13,7 +13,8 @@ class RingWriter {
   // Returns the write that carries the record, or null if the ring is absent or lacks the space.
   // With `is_payload_stable`, that write may read `payload` until it ends.
   [[nodiscard]] WriteQueue::Entry* append_record(RecordHeader header,
-                                                 std::span<const std::byte> payload = {}, bool is_payload_stable = false);
+                                                 std::span<const std::byte> payload = {},
+                                                 bool is_payload_stable = false);
 
   // Holds a record without payload until flush_requests finds space for it.
   void queue_request(const RecordHeader& header) { requests_.push_back(header); }

@@ -88,7 +88,8 @@ class Driver {
   void check_peer(spray_peer peer) const;
   [[nodiscard]] Picoseconds get_protocol_deadline() const {
     if (!deferred_queries_.empty() || visible_completion_count_ != completions_.get_size() ||
-        (posts_.has_new_writes() && !is_closing_) || !sender_.is_empty() || !postponed_acks_.empty()) {
+        (posts_.has_new_writes() && !is_closing_) || !sender_.is_empty() ||
+        !postponed_acks_.empty()) {
       return Picoseconds{0};
     }
     return std::min({endpoint_.get_next_deadline(), flow_control_.get_next_deadline(),
