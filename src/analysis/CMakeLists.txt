@@ -4,11 +4,9 @@ if(SPRAY_PROFILE_OUTPUT)
   spray_optimize_for_build_time(spray_analysis)
 endif()
 
-# The suspects' search runs on one thread, on data that no other has. ThreadSanitizer would make it
-# 20 times as slow.
+# The inner loops of the suspects' search read only the caller's own vector, and ThreadSanitizer
+# would make them 20 times as slow. All code that shares data between threads is instrumented.
 if(SPRAY_SANITIZERS STREQUAL thread)
   set_source_files_properties(
-    suspects/event_groups.cpp suspects/interval_search.cpp suspects/likelihood.cpp
-    suspects/model_search.cpp suspects/observation_table.cpp
-    PROPERTIES COMPILE_OPTIONS "-fno-sanitize=thread;-O2")
+    suspects/interval_search.cpp PROPERTIES COMPILE_OPTIONS "-fno-sanitize=thread;-O2")
 endif()

@@ -31,7 +31,7 @@ report::OutputWriter run_locally(const engine::Model& model, const LocalRunOptio
     throw RunError("another command has finished the run meanwhile; continue with --resume");
   }
   run.prepare_files();
-  report::OutputWriter writer(model.scenario, run.get_directory());
+  report::OutputWriter writer(model.scenario, run.get_directory(), options.thread_count);
   const auto write_summary = [&](report::RunStatus status) {
     const std::chrono::duration<double> elapsed =
         std::chrono::steady_clock::now() - options.start_time;

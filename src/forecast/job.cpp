@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "cluster/system/parallel.hpp"
+#include "base/parallel.hpp"
 #include "transport/recovery/loss_recovery.hpp"
 
 namespace spray::forecast {
@@ -178,7 +178,7 @@ StepLoads Job::compute_loads(std::uint64_t step, std::uint32_t thread_count) con
       context, metrics::StepInterval{static_cast<std::uint32_t>(step), {}, kNever});
   const std::size_t group_size = plan_.get_write_count() / kMaxChainWriteCount + 1;
   std::vector<StepLoads> leaves(topology_.get_leaf_count());
-  cluster::run_in_parallel(leaves.size(), thread_count, [&, context](std::size_t leaf) {
+  run_in_parallel(leaves.size(), thread_count, [&, context](std::size_t leaf) {
     metrics::LeafContext leaf_context = context;
     leaf_context.leaf = static_cast<std::uint32_t>(leaf);
     leaves[leaf].ideal_time =
@@ -199,7 +199,7 @@ StepLoads Job::compute_loads(std::uint64_t step, std::uint32_t thread_count) con
 }
 
 void Job::compute_drawn_loads(std::uint64_t first_step, std::span<StepLoads> loads) const {
-  cluster::run_in_parallel(loads.size(), thread_count_, [&](std::size_t index) {
+  run_in_parallel(loads.size(), thread_count_, [&](std::size_t index) {
     loads[index] = compute_loads(first_step + index, /*thread_count=*/1);
   });
 }

@@ -7,7 +7,7 @@
 #include <deque>
 
 #include "base/error.hpp"
-#include "cluster/system/parallel.hpp"
+#include "base/parallel.hpp"
 #include "forecast/course.hpp"
 
 namespace spray::forecast {
@@ -42,7 +42,7 @@ void run_courses(const Job& job, std::deque<Course>& courses,
   constexpr std::int64_t kSliceCount = 1000;
   const auto advance_courses = [&](std::uint64_t end_step, Picoseconds end_time,
                                    std::span<const StepLoads> loads) {
-    cluster::run_in_parallel(courses.size(), job.get_thread_count(), [&](std::size_t index) {
+    run_in_parallel(courses.size(), job.get_thread_count(), [&](std::size_t index) {
       courses[index].advance_steps(end_step, end_time, loads);
     });
     check_work(job, courses.front());

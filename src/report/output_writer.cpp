@@ -145,7 +145,7 @@ struct OutputWriter::Implementation {
     return std::async(
         std::launch::async | std::launch::deferred,
         [this, evidence = std::make_shared<const suspects::Evidence>(std::move(evidence))] {
-          return suspects::find_suspects(*scenario, topology, *evidence);
+          return suspects::find_suspects(*scenario, topology, *evidence, thread_count);
         });
   }
 
@@ -187,11 +187,15 @@ struct OutputWriter::Implementation {
   GoodputTable open_goodput;
   std::string open_throughput_rows;
   std::string result_table;
+  std::uint32_t thread_count = 1;
   std::future<std::vector<suspects::Suspect>> final_suspects;
 };
 
-OutputWriter::OutputWriter(const Scenario& scenario, std::shared_ptr<store::Directory> directory)
-    : implementation_(std::make_unique<Implementation>(scenario, std::move(directory))) {}
+OutputWriter::OutputWriter(const Scenario& scenario, std::shared_ptr<store::Directory> directory,
+                           std::uint32_t thread_count)
+    : implementation_(std::make_unique<Implementation>(scenario, std::move(directory))) {
+  implementation_->thread_count = thread_count;
+}
 
 OutputWriter::OutputWriter(const Scenario& scenario, const AnchoredPath& output_directory)
     : OutputWriter(scenario,
@@ -283,7 +287,8 @@ void OutputWriter::write_summary_files(RunStatus status, const RunCost& cost,
   const std::vector<suspects::Suspect> suspects =
       state.final_suspects.valid()
           ? state.final_suspects.get()
-          : suspects::find_suspects(*state.scenario, state.topology, state.results.totals.evidence);
+          : suspects::find_suspects(*state.scenario, state.topology, state.results.totals.evidence,
+                                    state.thread_count);
   std::vector<store::OutputFile> files;
   files.push_back({store::kSuspectsName, format_suspects_csv(state.scenario->fabric, suspects)});
   if (state.scenario->output.watches_links()) {

@@ -34,8 +34,10 @@ struct RunCost {
 class OutputWriter {
  public:
   // Appends to the CSV files in `directory`; if they exist, visit_state(ArchiveReader&) must
-  // follow. `scenario` must outlive the writer; faults may be appended to it between calls.
-  OutputWriter(const Scenario& scenario, std::shared_ptr<store::Directory> directory);
+  // follow. `scenario` must outlive the writer; faults may be appended to it between calls. The
+  // search for suspects uses up to `thread_count` threads.
+  OutputWriter(const Scenario& scenario, std::shared_ptr<store::Directory> directory,
+               std::uint32_t thread_count = 1);
   // The same, with a record that has only the writer's files.
   OutputWriter(const Scenario& scenario, const AnchoredPath& output_directory);
   OutputWriter(OutputWriter&&) noexcept;

@@ -99,6 +99,9 @@ class ComponentIndex {
   [[nodiscard]] bool is_link(SiteId site) const {
     return site >= first_fabric_link_ && site < first_host_;
   }
+  [[nodiscard]] bool is_link_component(ComponentId id) const {
+    return id >= get_id(first_fabric_link_) && id < get_id(first_host_);
+  }
   [[nodiscard]] bool is_core_link(SiteId site) const {
     return site >= first_core_link_ && site < first_nic_;
   }

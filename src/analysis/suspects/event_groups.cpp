@@ -7,26 +7,33 @@
 namespace spray::suspects {
 
 EventGroups::EventGroups(const ObservationTable& table, const Likelihood& likelihood,
-                         std::span<const EventId> events) {
+                         std::span<const EventId> events,
+                         const std::function<bool(ComponentId)>& is_allowed) {
+  constexpr std::uint32_t kNoGroup = UINT32_MAX;
   FlatMap<std::uint32_t> group_indexes;
   group_indexes.reserve(events.size());
   std::vector<std::pair<std::uint32_t, ComponentEvent>> entries;
   std::vector<std::uint32_t> positions;  // By group. First its size, then its end in `events_`.
   for (const EventId id : events) {
-    const Event& event = table.get_events()[id];
-    const double max_gain = likelihood.compute_max_gain(id);
-    table.get_components().visit_components(
-        event.route, event.plane, [&](ComponentId component, SideMask sides) {
-          const std::uint32_t* index = group_indexes.find(component);
-          if (index == nullptr) {
-            index = &group_indexes.insert(component, static_cast<std::uint32_t>(groups_.size()));
-            groups_.push_back({component});
-            positions.push_back(0);
-          }
-          groups_[*index].max_gain += max_gain;
-          ++positions[*index];
-          entries.emplace_back(*index, ComponentEvent{id, sides});
-        });
+    const double max_gain = likelihood.get_max_gain(id);
+    table.visit_components(id, [&](ComponentId component, ComponentEvent event) {
+      const std::uint32_t* index = group_indexes.find(component);
+      if (index == nullptr) {
+        const bool is_group = is_allowed(component);
+        index = &group_indexes.insert(
+            component, is_group ? static_cast<std::uint32_t>(groups_.size()) : kNoGroup);
+        if (is_group) {
+          groups_.push_back({component});
+          positions.push_back(0);
+        }
+      }
+      if (*index == kNoGroup) {
+        return;
+      }
+      groups_[*index].max_gain += max_gain;
+      ++positions[*index];
+      entries.emplace_back(*index, event);
+    });
   }
   events_.resize(entries.size());
   std::uint32_t offset = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -14,11 +15,11 @@ struct ComponentEvents {
   std::span<const ComponentEvent> events{};
 };
 
-// Events, by the components on their routes, in the order in which those first appear.
+// Events, by the allowed components on their routes, in the order in which those first appear.
 class EventGroups {
  public:
   EventGroups(const ObservationTable& table, const Likelihood& likelihood,
-              std::span<const EventId> events);
+              std::span<const EventId> events, const std::function<bool(ComponentId)>& is_allowed);
   EventGroups(const EventGroups&) = delete;
   EventGroups& operator=(const EventGroups&) = delete;
 

@@ -1,10 +1,8 @@
 #include "analysis/suspects/interval_search.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
-#include "base/hash.hpp"
 #include "base/portable_math.hpp"
 
 namespace spray::suspects {
@@ -40,38 +38,24 @@ struct OpenInterval {
 
 }  // namespace
 
-double LogCache::compute_log(double value) {
-  auto& [argument, logarithm] =
-      entries_.at(mix_bits(std::bit_cast<std::uint64_t>(value)) % entries_.size());
-  if (argument != value) {
-    argument = value;
-    logarithm = spray::compute_log(value);
-  }
-  return logarithm;
+IntervalSearch::IntervalSearch(std::span<const Trial> trials, Prior prior)
+    : trials_(trials), prior_(prior), steps_(trials.size()) {}
+
+double IntervalSearch::count_packets(std::size_t first, std::size_t last, bool is_inner) const {
+  const Exposure& begin = trials_[first].exposure;
+  const Exposure& end = trials_[last].exposure;
+  return is_inner ? double{end.inner_through} - begin.inner_before
+                  : double{end.through} - begin.before;
 }
 
-IntervalSearch::IntervalSearch(std::vector<Trial> trials, Exposure exposure, Prior prior,
-                               LogCache& logs)
-    : trials_(std::move(trials)), exposure_(std::move(exposure)), prior_(prior), logs_(&logs) {}
-
 // The Viterbi path of a fault that is either active or not.
-IntervalSearch::Result IntervalSearch::find_intervals(double probability,
-                                                      const Exposure& inner_exposure,
-                                                      Picoseconds flight_time) const {
-  const Picoseconds min_inner_duration = inner_exposure.before.empty() ? kNever : 3 * flight_time;
-  const double hazard = -logs_->compute_log(1 - probability);
+IntervalSearch::Result IntervalSearch::find_intervals(double probability, Picoseconds flight_time) {
+  const Picoseconds min_inner_duration = flight_time == kNever ? kNever : 3 * flight_time;
+  const double hazard = -approximate_log(1 - probability);
+  const double packet_count = trials_.front().exposure.total + static_cast<double>(trials_.size());
   const double interval_cost =
       kIntervalCost + prior_.interval_cost +
-      prior_.start_cost_share *
-          compute_log(1 + probability * (exposure_.total + static_cast<double>(trials_.size())));
-  struct Step {
-    double start_gain = 0.0;             // Of an interval that starts here, without its exposure.
-    const Exposure* exposure = nullptr;  // Of the interval that ends here, if one does.
-    std::size_t first_index = 0;
-    double previous_gain = 0.0;  // Of the intervals before it.
-    double gain = 0.0;           // And of those up to it.
-  };
-  std::vector<Step> steps(trials_.size());
+      prior_.start_cost_share * approximate_log(1 + probability * packet_count);
   Result result{.probability = probability};
   OpenInterval interval;
   OpenInterval long_interval;
@@ -80,44 +64,45 @@ IntervalSearch::Result IntervalSearch::find_intervals(double probability,
   double gain_sum = 0.0;
   for (std::size_t index = 0; index < trials_.size(); ++index) {
     const Trial& trial = trials_[index];
-    Step& step = steps[index];
+    Step& step = steps_[index];
+    step.has_end = false;
     step.previous_gain = result.gain;
     step.start_gain = result.gain - interval_cost - gain_sum;
-    interval.consider_start(step.start_gain + hazard * exposure_.before[index], index);
+    interval.consider_start(step.start_gain + hazard * trial.exposure.before, index);
     for (; trial.time - trials_[long_start_count].time >= min_inner_duration; ++long_start_count) {
-      long_interval.consider_start(
-          steps[long_start_count].start_gain + hazard * inner_exposure.before[long_start_count],
-          long_start_count);
+      long_interval.consider_start(steps_[long_start_count].start_gain +
+                                       hazard * trials_[long_start_count].exposure.inner_before,
+                                   long_start_count);
     }
     if (index == 0 || trial.probability != trials_[index - 1].probability ||
         trial.crossing_count != trials_[index - 1].crossing_count) {
       event_gain =
-          logs_->compute_log(compute_event_probability(trial, probability) / trial.probability);
+          approximate_log(compute_event_probability(trial, probability) / trial.probability);
     }
     gain_sum += event_gain;
-    const auto consider_end = [&](const OpenInterval& open, const Exposure& exposure) {
-      if (const double gain = open.gain + gain_sum - hazard * exposure.through[index];
-          gain > result.gain) {
+    const auto consider_end = [&](const OpenInterval& open, double exposure, bool is_long) {
+      if (const double gain = open.gain + gain_sum - hazard * exposure; gain > result.gain) {
         result.gain = step.gain = gain;
-        step.exposure = &exposure;
-        step.first_index = open.first_index;
+        step.first_index = static_cast<std::uint32_t>(open.first_index);
+        step.has_end = true;
+        step.is_long = is_long;
       }
     };
-    consider_end(interval, exposure_);
+    consider_end(interval, trial.exposure.through, /*is_long=*/false);
     if (long_start_count != 0) {
-      consider_end(long_interval, inner_exposure);
+      consider_end(long_interval, trial.exposure.inner_through, /*is_long=*/true);
     }
   }
   double event_count = 0.0;
-  for (std::size_t index = trials_.size(); index-- != 0;) {
-    const Exposure* const exposure = steps[index].exposure;
-    const std::size_t first = steps[index].first_index;
-    if (exposure == &inner_exposure && !is_outage(first, index, inner_exposure, flight_time)) {
-      result.gain -= steps[index].gain - steps[first].previous_gain;
+  for (std::size_t index = result.gain > 0 ? trials_.size() : 0; index-- != 0;) {
+    const Step& step = steps_[index];
+    const std::size_t first = step.first_index;
+    if (step.has_end && step.is_long && !is_outage(first, index, flight_time)) {
+      result.gain -= step.gain - steps_[first].previous_gain;
       index = first;
-    } else if (exposure != nullptr) {
+    } else if (step.has_end) {
       result.ranges.emplace_back(first, index);
-      result.cost += interval_cost + hazard * (exposure->through[index] - exposure->before[first]);
+      result.cost += interval_cost + hazard * count_packets(first, index, step.is_long);
       result.interval_cost += interval_cost;
       const auto count = static_cast<double>(index - first + 1);
       // A long outage has no misfit: it loses every packet, and its edges do not count.
@@ -144,8 +129,8 @@ double IntervalSearch::estimate_probability(const Result& result) const {
     double caused_count = 0.0;
     double packet_count = 0.0;
     for (const auto& [first, last] : result.ranges) {
-      packet_count += exposure_.through[last] - exposure_.before[first];
-      for (const Trial& trial : std::span(trials_).subspan(first, last - first + 1)) {
+      packet_count += count_packets(first, last, /*is_inner=*/false);
+      for (const Trial& trial : trials_.subspan(first, last - first + 1)) {
         caused_count +=
             trial.crossing_count * probability / compute_event_probability(trial, probability);
         packet_count += trial.crossing_count;
@@ -156,32 +141,29 @@ double IntervalSearch::estimate_probability(const Result& result) const {
   return probability;
 }
 
-IntervalSearch::Result IntervalSearch::fit_outages(const Exposure& inner_exposure,
-                                                   Picoseconds flight_time) const {
-  return find_intervals(kMaxProbability, inner_exposure, flight_time);
+IntervalSearch::Result IntervalSearch::fit_outages(Picoseconds flight_time) {
+  return find_intervals(kMaxProbability, flight_time);
 }
 
 // Random events at both ends of a quiet time are none.
-bool IntervalSearch::is_outage(std::size_t first, std::size_t last, const Exposure& inner_exposure,
-                               Picoseconds flight_time) const {
-  const std::span trials = std::span(trials_).subspan(first, last - first + 1);
+bool IntervalSearch::is_outage(std::size_t first, std::size_t last, Picoseconds flight_time) const {
+  const std::span trials = trials_.subspan(first, last - first + 1);
   const auto inner_count =
       static_cast<double>(std::ranges::count_if(trials, [&](const Trial& trial) {
         return trial.time >= trials.front().time + flight_time &&
                trial.time <= trials.back().time - flight_time;
       }));
   return static_cast<double>(trials.size()) >=
-             kMinOutageEventRatio * (exposure_.through[last] - exposure_.before[first]) ||
+             kMinOutageEventRatio * count_packets(first, last, /*is_inner=*/false) ||
          inner_count >=
-             kMinOutageEventRatio *
-                 std::max(inner_exposure.through[last] - inner_exposure.before[first], 1.0);
+             kMinOutageEventRatio * std::max(count_packets(first, last, /*is_inner=*/true), 1.0);
 }
 
-IntervalSearch::Result IntervalSearch::fit_random_events() const {
+IntervalSearch::Result IntervalSearch::fit_random_events() {
   // The search starts from one interval with all events, and from shorter ones.
   const auto count = static_cast<double>(trials_.size());
   const double lasting_probability = std::min(
-      count / (count + exposure_.through.back() - exposure_.before.front()), kMaxProbability);
+      count / (count + count_packets(0, trials_.size() - 1, /*is_inner=*/false)), kMaxProbability);
   Result best;
   for (const double probability : {lasting_probability, std::sqrt(lasting_probability), 0.7}) {
     Result result = find_intervals(std::min(probability, kMaxProbability));

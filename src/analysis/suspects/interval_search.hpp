@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <utility>
 #include <vector>
@@ -12,19 +11,12 @@ namespace spray::suspects {
 // No event is certain, so that one packet cannot refute a hypothesis.
 inline constexpr double kMaxProbability = 0.99;
 
-// compute_log, for arguments that mostly recur.
-class LogCache {
- public:
-  double compute_log(double value);
-
- private:
-  std::array<std::pair<double, double>, 1024> entries_{};
-};
-
 // An event that a hypothesis could explain.
 struct Trial {
   Picoseconds time;
-  double probability;  // Without the hypothesis.
+  float probability;  // Without the hypothesis.
+  Exposure exposure;
+  EventId id;
   int crossing_count;  // 1 or 2.
 };
 
@@ -46,25 +38,34 @@ class IntervalSearch {
     double size_cost_share;
   };
 
-  // `trials` are in time order.
-  IntervalSearch(std::vector<Trial> trials, Exposure exposure, Prior prior, LogCache& logs);
+  // `trials` are in time order, and must outlive the search.
+  IntervalSearch(std::span<const Trial> trials, Prior prior);
 
-  // Of a fault that affects every packet. An interval of three `flight_time` or more has the
-  // `inner_exposure`, unless that is empty.
-  [[nodiscard]] Result fit_outages(const Exposure& inner_exposure, Picoseconds flight_time) const;
-  [[nodiscard]] Result fit_random_events() const;
+  // Of a fault that affects every packet. An interval of three `flight_time` or more has the inner
+  // exposures.
+  [[nodiscard]] Result fit_outages(Picoseconds flight_time);
+  [[nodiscard]] Result fit_random_events();
 
  private:
-  [[nodiscard]] Result find_intervals(double probability, const Exposure& inner_exposure = {},
-                                      Picoseconds flight_time = kNever) const;
-  [[nodiscard]] bool is_outage(std::size_t first, std::size_t last, const Exposure& inner_exposure,
-                               Picoseconds flight_time) const;
+  // Of find_intervals, for one trial.
+  struct Step {
+    double start_gain;     // Of an interval that starts here, without its exposure.
+    double previous_gain;  // Of the intervals before it.
+    // Of the interval that ends here, if one does.
+    double gain;  // With the earlier ones.
+    std::uint32_t first_index;
+    bool has_end;
+    bool is_long;
+  };
+
+  [[nodiscard]] Result find_intervals(double probability, Picoseconds flight_time = kNever);
+  [[nodiscard]] double count_packets(std::size_t first, std::size_t last, bool is_inner) const;
+  [[nodiscard]] bool is_outage(std::size_t first, std::size_t last, Picoseconds flight_time) const;
   [[nodiscard]] double estimate_probability(const Result& result) const;
 
-  std::vector<Trial> trials_;
-  Exposure exposure_;
+  std::span<const Trial> trials_;
   Prior prior_;
-  LogCache* logs_;
+  std::vector<Step> steps_;
 };
 
 }  // namespace spray::suspects

@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <bit>
-#include <ranges>
 
 #include "base/hash.hpp"
+#include "base/parallel.hpp"
+#include "base/portable_math.hpp"
 
 namespace spray::suspects {
 namespace {
@@ -15,11 +16,10 @@ constexpr double kPlaneIntervalCost = 3.0;
 // For more events of a known fault, which a refit can join with its others. A switch pays all for a
 // start, or it would take the single events of its links.
 constexpr double kExtensionCostShare = 0.5;
-// No hypothesis costs less, so events that cannot gain this need no fit.
-constexpr double kMinHypothesisCost = 3.0;
 // A fault in one direction is tried only if that has this share of the possible gain.
 constexpr double kMinOneWayShare = 0.7;
-constexpr int kMaxHypothesisCount = 3;  // For one component and signal.
+constexpr std::array kPopulationSides{kBothSides, kSourceSide, kDestinationSide};
+constexpr std::size_t kMaxHypothesisCount = 3;  // For one component and signal.
 // The edges of an outage with fewer events are sharp enough.
 constexpr std::size_t kMinBlurredEventCount = 16;
 // Of the packets that a queue explains, the share of further ones that its bound misses.
@@ -68,58 +68,89 @@ bool is_possible(const ObservationTable& table, const Population& population) {
 
 }  // namespace
 
-Likelihood::Likelihood(const ObservationTable& table)
+Likelihood::Likelihood(const ObservationTable& table, std::uint32_t thread_count)
     : table_(table),
-      survivals_(table.get_events().size(), 1.0),
-      max_gains_(survivals_.size(), {.key = UINT64_MAX}),
-      gains_(
-          std::bit_ceil(std::min(kCachedGainsPerEvent * survivals_.size(), kMaxCachedGainCount))) {
-  const ComponentId fabric = table.get_components().get_id(ComponentIndex::kFabricSite);
+      thread_count_(thread_count),
+      states_(table.get_events().size()),
+      gains_(std::make_shared<std::vector<CachedGain>>(
+          std::bit_ceil(std::min(kCachedGainsPerEvent * states_.size(), kMaxCachedGainCount)))) {
   for (const Event& event : table.get_events()) {
     ++background_[event.signal];
   }
   for (std::size_t index = 0; index < kSignalCount; ++index) {
     const auto signal = static_cast<Signal>(index);
     if (double& background = background_[signal]; background != 0) {
-      const double packet_count =
-          background + table.compute_exposure({fabric, signal, kBothSides}, {}).total;
+      const double packet_count = background + table.get_total_exposure(signal);
       const double event_count =
           get_unexplained_count(signal) + kBoundErrorRate * table.get_excused_count(signal);
       background = std::min(event_count / packet_count, 0.01);
     }
   }
+  for (EventId id = 0; id < states_.size(); ++id) {
+    set_survival(id, 1.0);
+  }
 }
 
-double Likelihood::get_probability(EventId id) const {
+bool Likelihood::uses_threads(std::size_t event_count) const {
+  return thread_count_ > 1 && event_count >= kMinParallelEventCount;
+}
+
+void Likelihood::run_tasks(std::size_t count, std::size_t event_count,
+                           const std::function<void(std::size_t, Likelihood&)>& run_task) {
+  std::atomic<std::size_t> next_index = 0;
+  const auto run_share = [&](Likelihood& likelihood) {
+    for (std::size_t index = next_index++; index < count; index = next_index++) {
+      run_task(index, likelihood);
+    }
+  };
+  if (count < 2 || !uses_threads(event_count)) {
+    run_share(*this);
+    return;
+  }
+  run_in_parallel(std::min<std::size_t>(count, thread_count_), thread_count_, [&](std::size_t) {
+    Likelihood copy = *this;
+    copy.thread_count_ = 1;
+    run_share(copy);
+  });
+}
+
+Likelihood::Restorer::Restorer(Likelihood& likelihood, std::span<const EventId> events)
+    : likelihood_(&likelihood) {
+  survivals_.reserve(events.size());
+  for (const EventId id : events) {
+    survivals_.emplace_back(id, likelihood.get_survival(id));
+  }
+}
+
+Likelihood::Restorer::~Restorer() {
+  for (const auto& [id, survival] : survivals_) {
+    likelihood_->set_survival(id, survival);
+  }
+}
+
+void Likelihood::set_survival(EventId id, double survival) {
   const double background = background_[table_.get_events()[id].signal];
-  return std::min(kMaxProbability, 1 - survivals_[id] + background * survivals_[id]);
-}
-
-int Likelihood::count_crossings(const Population& population, EventId id) const {
-  const ComponentIndex& components = table_.get_components();
-  return components.count_crossings(components.get_site(population.component),
-                                    table_.get_events()[id].route);
+  const auto probability =
+      static_cast<float>(std::min(kMaxProbability, 1 - survival + background * survival));
+  states_[id] = {survival, probability,
+                 static_cast<float>(approximate_log(kMaxProbability / probability))};
 }
 
 double Likelihood::get_survival(const Hypothesis& hypothesis, EventId id) const {
+  const ComponentIndex& components = table_.get_components();
   const double survival = 1 - hypothesis.probability;
-  return count_crossings(hypothesis.population, id) == 2 ? survival * survival : survival;
-}
-
-double Likelihood::compute_max_gain(EventId id) const {
-  CachedValue& entry = max_gains_[id];
-  if (const auto key = std::bit_cast<std::uint64_t>(survivals_[id]); entry.key != key) {
-    entry = {key, logs_.compute_log(kMaxProbability / get_probability(id))};
-  }
-  return entry.value;
+  return components.count_crossings(components.get_site(hypothesis.population.component),
+                                    table_.get_events()[id].route) == 2
+             ? survival * survival
+             : survival;
 }
 
 double Likelihood::add_hypothesis(const Hypothesis& hypothesis) {
   double gain = -hypothesis.cost;
   for (const EventId id : hypothesis.events) {
-    gain += compute_max_gain(id);
-    survivals_[id] *= get_survival(hypothesis, id);
-    gain -= compute_max_gain(id);
+    gain += get_max_gain(id);
+    set_survival(id, get_survival(id) * get_survival(hypothesis, id));
+    gain -= get_max_gain(id);
   }
   return gain;
 }
@@ -129,140 +160,170 @@ double Likelihood::remove_hypothesis(const Hypothesis& hypothesis) {
   constexpr double kRoundingError = 1e-12;
   double gain = hypothesis.cost;
   for (const EventId id : hypothesis.events) {
-    gain += compute_max_gain(id);
-    const double survival = survivals_[id] / get_survival(hypothesis, id);
-    survivals_[id] = survival > 1 - kRoundingError ? 1.0 : survival;
-    gain -= compute_max_gain(id);
+    gain += get_max_gain(id);
+    const double survival = get_survival(id) / get_survival(hypothesis, id);
+    set_survival(id, survival > 1 - kRoundingError ? 1.0 : survival);
+    gain -= get_max_gain(id);
   }
   return gain;
 }
 
 Likelihood::Fit Likelihood::fit_population(const Population& population,
-                                           std::span<const EventId> events,
+                                           std::span<const ComponentEvent> events,
+                                           std::span<const float> probabilities,
                                            bool extends_fault) const {
-  std::vector<Trial> trials;
-  trials.reserve(events.size());
-  for (const EventId id : events) {
-    trials.push_back(
-        {table_.get_events()[id].time, get_probability(id), count_crossings(population, id)});
-  }
   const ComponentIndex& components = table_.get_components();
   const SiteId site = components.get_site(population.component);
-  const bool is_switch = !components.is_link(site) && !components.is_host(site);
-  const IntervalSearch::Prior prior{site == ComponentIndex::kFabricSite ? kPlaneIntervalCost : 0.0,
-                                    extends_fault && !is_switch ? kExtensionCostShare : 1.0,
-                                    extends_fault ? kExtensionCostShare : 1.0};
-  const IntervalSearch search(std::move(trials), table_.compute_exposure(population, events), prior,
-                              logs_);
-  const bool is_blurred = events.size() >= kMinBlurredEventCount &&
+  const bool is_host = components.is_host(site);
+  const bool is_one_way = population.sides != kBothSides && !is_host;
+  std::vector<Trial> trials;
+  trials.reserve(events.size());
+  float inner_before = 0.0F;
+  for (std::uint32_t index = 0; index < events.size(); ++index) {
+    if ((events[index].sides & population.sides) != 0) {
+      const Event& event = table_.get_events()[events[index].id];
+      Exposure exposure = table_.get_exposure(events[index], is_one_way);
+      exposure.inner_before = inner_before = std::max(inner_before, exposure.inner_before);
+      trials.push_back({event.time, probabilities[index], exposure, events[index].id,
+                        components.count_crossings(site, event.route)});
+    }
+  }
+  const bool is_switch = !components.is_link(site) && !is_host;
+  IntervalSearch search(trials, {site == ComponentIndex::kFabricSite ? kPlaneIntervalCost : 0.0,
+                                 extends_fault && !is_switch ? kExtensionCostShare : 1.0,
+                                 extends_fault ? kExtensionCostShare : 1.0});
+  const bool is_blurred = trials.size() >= kMinBlurredEventCount &&
                           !is_port_signal(population.signal) &&
                           !table_.is_estimated(population.signal);
-  IntervalSearch::Result result = search.fit_outages(
-      is_blurred ? table_.compute_inner_exposure(population, events) : Exposure{},
-      table_.get_flight_time());
+  IntervalSearch::Result result =
+      search.fit_outages(is_blurred ? table_.get_flight_time() : kNever);
   // A port that has a state always signals it, and a host that stops takes no packet.
-  const bool is_host = components.is_host(site);
   if (!is_port_signal(population.signal) && !(is_host && population.signal == Signal::kLost)) {
     if (IntervalSearch::Result random = search.fit_random_events(); random.gain > result.gain) {
       result = std::move(random);
     }
   }
-  const double direction_cost = population.sides == kBothSides || is_host ? 0.0 : kOneWayCost;
+  const double direction_cost = is_one_way ? kOneWayCost : 0.0;
   if (result.gain <= direction_cost) {
     return {};
   }
-  Hypothesis hypothesis{
-      population,           result.probability, {}, {}, result.cost + direction_cost,
-      result.interval_cost, result.size_cost};
+  Fit fit{result.gain - direction_cost, {}};
+  Hypothesis& hypothesis = fit.hypotheses.emplace_back(Hypothesis{population,
+                                                                  result.probability,
+                                                                  {},
+                                                                  {},
+                                                                  result.cost + direction_cost,
+                                                                  result.interval_cost,
+                                                                  result.size_cost});
   for (const auto& [first, last] : result.ranges) {
-    hypothesis.intervals.push_back({table_.get_events()[events[first]].time,
-                                    table_.get_events()[events[last]].time, last - first + 1});
-    hypothesis.events.insert(hypothesis.events.end(), &events[first], &events[last] + 1);
+    hypothesis.intervals.push_back({trials[first].time, trials[last].time, last - first + 1});
+    for (std::size_t index = first; index <= last; ++index) {
+      hypothesis.events.push_back(trials[index].id);
+    }
   }
-  return {result.gain - direction_cost, {std::move(hypothesis)}};
+  return fit;
 }
 
 Likelihood::Fit Likelihood::fit_signal(ComponentId component,
                                        std::span<const ComponentEvent> events,
                                        bool extends_fault) const {
-  std::array<double, kBothSides + 1> max_gains{};
-  for (const ComponentEvent& event : events) {
-    max_gains.at(event.sides) += compute_max_gain(event.id);
-  }
-  max_gains = {0.0, max_gains[kSourceSide] + max_gains[kBothSides],
-               max_gains[kDestinationSide] + max_gains[kBothSides],
-               max_gains[kSourceSide] + max_gains[kDestinationSide] + max_gains[kBothSides]};
-  Fit best;
-  double max_gain = 0.0;
-  for (const SideMask sides : {kBothSides, kSourceSide, kDestinationSide}) {
-    const Population population{component, table_.get_events()[events.front().id].signal, sides};
-    if (!is_possible(table_, population) ||
-        max_gains.at(sides) <
-            std::max(kMinHypothesisCost + best.gain, kMinOneWayShare * max_gain)) {
-      continue;
+  const Signal signal = table_.get_events()[events.front().id].signal;
+  std::vector<float> probabilities;
+  probabilities.reserve(events.size());
+  std::array<double, kBothSides + 1> max_gains{};  // By the sides of a population.
+  const auto add_max_gain = [&](ComponentEvent event, double gain) {
+    for (const SideMask sides : kPopulationSides) {
+      max_gains[sides] += (event.sides & sides) != 0 ? gain : 0.0;
     }
-    max_gain = std::max(max_gain, max_gains.at(sides));
-    std::vector<EventId> ids;
-    for (const ComponentEvent& event : events) {
-      if ((event.sides & sides) != 0) {
-        ids.push_back(event.id);
+  };
+  for (const ComponentEvent event : events) {
+    probabilities.push_back(states_[event.id].probability);
+    add_max_gain(event, get_max_gain(event.id));
+  }
+  Fit result;
+  while (true) {
+    Fit best;
+    double max_gain = 0.0;
+    for (const SideMask sides : kPopulationSides) {
+      if (max_gains[sides] < std::max(kMinHypothesisCost + best.gain, kMinOneWayShare * max_gain) ||
+          !is_possible(table_, {component, signal, sides})) {
+        continue;
+      }
+      max_gain = std::max(max_gain, max_gains[sides]);
+      if (Fit fit =
+              fit_population({component, signal, sides}, events, probabilities, extends_fault);
+          fit.gain > best.gain) {
+        best = std::move(fit);
       }
     }
-    if (Fit fit = fit_population(population, ids, extends_fault); fit.gain > best.gain) {
-      best = std::move(fit);
+    if (best.hypotheses.empty()) {
+      return result;
+    }
+    result.gain += best.gain;
+    const Hypothesis& hypothesis = result.hypotheses.emplace_back(std::move(best.hypotheses[0]));
+    if (result.hypotheses.size() == kMaxHypothesisCount) {
+      return result;
+    }
+    for (std::size_t index = 0; const EventId id : hypothesis.events) {
+      while (events[index].id != id) {
+        ++index;
+      }
+      const double old_probability = probabilities[index];
+      const double probability =
+          std::min(kMaxProbability, 1 - (1 - old_probability) * get_survival(hypothesis, id));
+      probabilities[index] = static_cast<float>(probability);
+      add_max_gain(events[index], -approximate_log(probability / old_probability));
     }
   }
-  return best;
 }
 
-// The rounding errors of adding and removing hypotheses must not change it.
 std::uint64_t Likelihood::hash_event(EventId id) const {
   return mix_bits((std::uint64_t{id} + 1) << 32 |
-                  std::bit_cast<std::uint32_t>(static_cast<float>(1 - survivals_[id])));
+                  std::bit_cast<std::uint32_t>(states_[id].probability));
+}
+
+void Likelihood::visit_signals(std::span<const ComponentEvent> events, auto visit) const {
+  const auto get_signal = [&](const ComponentEvent& event) {
+    return table_.get_events()[event.id].signal;
+  };
+  for (auto begin = events.begin(); begin != events.end();) {
+    const auto end =
+        std::ranges::upper_bound(begin, events.end(), get_signal(*begin), {}, get_signal);
+    visit(std::span(std::exchange(begin, end), end));
+  }
 }
 
 double Likelihood::compute_gain(ComponentId component, std::span<const ComponentEvent> events,
-                                bool extends_fault) {
-  std::uint64_t key = hash_values(component, extends_fault);
-  for (const ComponentEvent& event : events) {
-    key += hash_event(event.id);
-  }
-  CachedValue& entry = gains_[key & (gains_.size() - 1)];
-  if (entry.key != key) {
-    entry = {key, fit_component(component, events, extends_fault).gain};
-  }
-  return entry.value;
+                                bool extends_fault) const {
+  double gain = 0.0;
+  visit_signals(events, [&](std::span<const ComponentEvent> signal_events) {
+    std::uint64_t key = hash_values(component, extends_fault);
+    for (const ComponentEvent& event : signal_events) {
+      key += hash_event(event.id);
+    }
+    CachedGain& entry = (*gains_)[key & (gains_->size() - 1)];
+    std::uint64_t value = entry.value.load(std::memory_order_relaxed);
+    if ((entry.masked_key.load(std::memory_order_relaxed) ^ value) != key) {
+      value =
+          std::bit_cast<std::uint64_t>(fit_signal(component, signal_events, extends_fault).gain);
+      entry.value.store(value, std::memory_order_relaxed);
+      entry.masked_key.store(key ^ value, std::memory_order_relaxed);
+    }
+    gain += std::bit_cast<double>(value);
+  });
+  return gain;
 }
 
 Likelihood::Fit Likelihood::fit_component(ComponentId component,
                                           std::span<const ComponentEvent> events,
-                                          bool extends_fault) {
-  const auto get_signal = [&](const ComponentEvent& event) {
-    return table_.get_events()[event.id].signal;
-  };
-  Fit fit;
-  std::vector<std::pair<EventId, double>> saved_survivals;
-  while (!events.empty()) {
-    const std::size_t event_count =
-        std::ranges::equal_range(events, get_signal(events.front()), {}, get_signal).size();
-    for (int count = 0; count < kMaxHypothesisCount; ++count) {
-      Fit next = fit_signal(component, events.first(event_count), extends_fault);
-      if (next.hypotheses.empty()) {
-        break;
-      }
-      for (const EventId id : next.hypotheses.front().events) {
-        saved_survivals.emplace_back(id, survivals_[id]);
-        survivals_[id] *= get_survival(next.hypotheses.front(), id);
-      }
-      fit.gain += next.gain;
-      fit.hypotheses.push_back(std::move(next.hypotheses.front()));
-    }
-    events = events.subspan(event_count);
-  }
-  for (const auto& [id, survival] : saved_survivals | std::views::reverse) {
-    survivals_[id] = survival;
-  }
-  return fit;
+                                          bool extends_fault) const {
+  Fit result;
+  visit_signals(events, [&](std::span<const ComponentEvent> signal_events) {
+    Fit fit = fit_signal(component, signal_events, extends_fault);
+    result.gain += fit.gain;
+    std::ranges::move(fit.hypotheses, std::back_inserter(result.hypotheses));
+  });
+  return result;
 }
 
 }  // namespace spray::suspects

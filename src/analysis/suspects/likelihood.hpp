@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -8,6 +11,9 @@
 // The model. Each hypothesis gives every packet of its population its signal with one probability,
 // in some intervals, independently of the others. Scores are logarithms of likelihood ratios.
 namespace spray::suspects {
+
+// No hypothesis costs less, so events that cannot gain this need no fit.
+inline constexpr double kMinHypothesisCost = 3.0;
 
 struct Interval {
   Picoseconds begin;
@@ -27,29 +33,42 @@ struct Hypothesis {
   double size_cost = 0.0;
 };
 
-// An event on a component's routes.
-struct ComponentEvent {
-  EventId id;
-  SideMask sides;
-};
-
 // The probability of each event under some hypotheses.
 class Likelihood {
  public:
   // `table` must outlive it. It starts without hypotheses.
-  explicit Likelihood(const ObservationTable& table);
+  Likelihood(const ObservationTable& table, std::uint32_t thread_count);
+
+  // Calls `run_task(index, likelihood)` for each index below `count`, on several threads if
+  // `event_count` repays them. A task gets this likelihood or a copy, and must leave it as it was.
+  void run_tasks(std::size_t count, std::size_t event_count,
+                 const std::function<void(std::size_t, Likelihood&)>& run_task);
+  [[nodiscard]] bool uses_threads(std::size_t event_count) const;
+
+  // Restores the survivals of some events at the end of its scope.
+  class Restorer {
+   public:
+    Restorer(Likelihood& likelihood, std::span<const EventId> events);
+    Restorer(const Restorer&) = delete;
+    Restorer& operator=(const Restorer&) = delete;
+    ~Restorer();
+
+   private:
+    Likelihood* likelihood_;
+    std::vector<std::pair<EventId, double>> survivals_;
+  };
 
   // These return the change of the score.
   double add_hypothesis(const Hypothesis& hypothesis);
   double remove_hypothesis(const Hypothesis& hypothesis);
 
   // The probability that no hypothesis causes the event.
-  [[nodiscard]] double get_survival(EventId id) const { return survivals_[id]; }
+  [[nodiscard]] double get_survival(EventId id) const { return states_[id].survival; }
   // That `hypothesis` does not, if the event is in its intervals.
   [[nodiscard]] double get_survival(const Hypothesis& hypothesis, EventId id) const;
-  void set_survival(EventId id, double survival) { survivals_[id] = survival; }
+  void set_survival(EventId id, double survival);
   // The most that any hypothesis can gain from the event.
-  [[nodiscard]] double compute_max_gain(EventId id) const;
+  [[nodiscard]] double get_max_gain(EventId id) const { return states_[id].max_gain; }
   // Of the event and its survival.
   [[nodiscard]] std::uint64_t hash_event(EventId id) const;
 
@@ -58,33 +77,44 @@ class Likelihood {
     std::vector<Hypothesis> hypotheses;
   };
   // The hypotheses on `component` that would raise the score most, given its ascending `events`.
-  // With `extends_fault`, the model has a fault of the component. Leaves the likelihood as it was.
+  // With `extends_fault`, the model has a fault of the component.
   [[nodiscard]] Fit fit_component(ComponentId component, std::span<const ComponentEvent> events,
-                                  bool extends_fault);
+                                  bool extends_fault) const;
   // The gain of that fit. A search asks for most of them several times, so they are cached.
   [[nodiscard]] double compute_gain(ComponentId component, std::span<const ComponentEvent> events,
-                                    bool extends_fault);
+                                    bool extends_fault) const;
 
  private:
-  struct CachedValue {
-    std::uint64_t key = 0;
-    double value = 0.0;
+  // The key is stored XOR the value, so an entry that two threads have written matches no key.
+  struct CachedGain {
+    std::atomic<std::uint64_t> masked_key;
+    std::atomic<std::uint64_t> value;
   };
 
-  [[nodiscard]] double get_probability(EventId id) const;
-  [[nodiscard]] int count_crossings(const Population& population, EventId id) const;
-  // These return at most one hypothesis.
-  [[nodiscard]] Fit fit_population(const Population& population, std::span<const EventId> events,
-                                   bool extends_fault) const;
+  struct EventState {
+    double survival;
+    // The fits depend on this alone. It lacks the rounding errors of adding and removing
+    // hypotheses.
+    float probability;
+    float max_gain;
+  };
+
+  // At most one hypothesis. `events` have one signal, and `probabilities` are theirs.
+  [[nodiscard]] Fit fit_population(const Population& population,
+                                   std::span<const ComponentEvent> events,
+                                   std::span<const float> probabilities, bool extends_fault) const;
   [[nodiscard]] Fit fit_signal(ComponentId component, std::span<const ComponentEvent> events,
                                bool extends_fault) const;
+  // Calls `visit` with the events of each signal.
+  void visit_signals(std::span<const ComponentEvent> events, auto visit) const;
 
   const ObservationTable& table_;
-  BySignal<double> background_{};  // The probability of a signal that has no cause in the model.
-  std::vector<double> survivals_;  // By event.
-  mutable std::vector<CachedValue> max_gains_;  // By event. The key is its survival.
-  std::vector<CachedValue> gains_;  // Direct-mapped. The key is a hash of the fit's inputs.
-  mutable LogCache logs_;
+  std::uint32_t thread_count_;
+  BySignal<double> background_{};   // The probability of a signal that has no cause in the model.
+  std::vector<EventState> states_;  // By event.
+  // Direct-mapped, and shared by the copies. The key is a hash of all the fit's inputs, so no
+  // result depends on the contents.
+  std::shared_ptr<std::vector<CachedGain>> gains_;
 };
 
 }  // namespace spray::suspects

@@ -190,28 +190,25 @@ std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable
     components.visit_sites(table.get_events()[id].route,
                            [&](SiteId other, SideMask /*sides*/) { ++event_counts[other]; });
   }
-  std::vector<EventId> edges;
-  std::size_t position = 0;
-  for (const Interval& interval : hypothesis.intervals) {
-    edges.push_back(hypothesis.events[position]);
+  std::vector<std::pair<EventId, EventId>> ranges;
+  for (std::size_t position = 0; const Interval& interval : hypothesis.intervals) {
+    ranges.emplace_back(hypothesis.events[position],
+                        hypothesis.events[position + interval.event_count - 1]);
     position += interval.event_count;
-    edges.push_back(hypothesis.events[position - 1]);
   }
 
   const std::vector<SiteId> links = components.list_inner_links(site);
-  std::vector<double> packet_counts;
+  std::vector<ComponentId> link_ids;
+  for (const SiteId link : links) {
+    link_ids.push_back(components.get_id_like(link, component));
+  }
+  std::vector<double> packet_counts = table.sum_exposures(signal, link_ids, ranges);
   double event_total = 0.0;
   double packet_total = 0.0;
-  for (const SiteId link : links) {
-    const Exposure exposure = table.compute_exposure(
-        {components.get_id_like(link, component), signal, kBothSides}, edges);
-    auto packet_count = static_cast<double>(event_counts[link]);
-    event_total += packet_count;
-    for (std::size_t index = 0; index < edges.size(); index += 2) {
-      packet_count += exposure.through[index + 1] - exposure.before[index];
-    }
-    packet_counts.push_back(packet_count);
-    packet_total += packet_count;
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    const auto event_count = static_cast<double>(event_counts[links[index]]);
+    event_total += event_count;
+    packet_total += packet_counts[index] += event_count;
   }
   double score = 0.0;
   std::vector<std::pair<double, ComponentId>> excesses;
@@ -221,8 +218,7 @@ std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable
     score += compute_score(count, expected_count, kUniformShape) -
              compute_score(count, expected_count, kSubsetShape);
     if (count >= kMinMemberEventCount && static_cast<double>(count) > expected_count) {
-      excesses.emplace_back(expected_count - static_cast<double>(count),
-                            components.get_id_like(links[index], component));
+      excesses.emplace_back(expected_count - static_cast<double>(count), link_ids[index]);
     }
   }
   const bool has_whole_nics =

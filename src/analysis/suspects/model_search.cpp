@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <queue>
 #include <ranges>
 
 #include "analysis/suspects/link_subset.hpp"
@@ -20,8 +19,8 @@ constexpr std::size_t kMinorIntervalRatio = 3;
 constexpr double kMaxMisfit = 0.7;  // For each event.
 // A parent that alone loses more for each event cannot replace its children.
 constexpr double kMaxMergeLoss = 1.0;
-// The switches of one index fail together less often than one does.
-constexpr double kSwitchSetCost = 3.0;
+// By which an established component's score exceeds that of any explanation without it.
+constexpr double kEstablishedMargin = 100.0;
 
 // Those whose events overlap in time with those of the one that has the most.
 std::vector<ComponentId> list_concurrent_components(const Model& model) {
@@ -61,34 +60,14 @@ bool covers_leaf_ports(const ComponentIndex& components, ComponentId parent,
 
 }  // namespace
 
-std::vector<EventId> list_events(std::span<const Hypothesis> hypotheses) {
-  std::vector<EventId> events;
-  for (const Hypothesis& hypothesis : hypotheses) {
-    events.insert(events.end(), hypothesis.events.begin(), hypothesis.events.end());
-  }
-  std::ranges::sort(events);
-  events.erase(std::unique(events.begin(), events.end()), events.end());
-  return events;
-}
-
-const Hypothesis& get_largest_hypothesis(std::span<const Hypothesis> hypotheses) {
-  return *std::ranges::max_element(hypotheses, {},
-                                   [](const Hypothesis& entry) { return entry.events.size(); });
-}
-
-ModelSearch::ModelSearch(const ObservationTable& table) : table_(table), likelihood_(table) {
+ModelSearch::ModelSearch(const ObservationTable& table, std::uint32_t thread_count)
+    : table_(table), likelihood_(table, thread_count) {
   std::vector<EventId> events(table.get_events().size());
   std::iota(events.begin(), events.end(), 0);
   bool has_changed = true;
   for (int round = 0; round < kMaxRoundCount && has_changed; ++round) {
-    add_model(explain_events(events, {}).model);
-    // The widest first, since a part of a component has an excess only over what that explains.
-    const auto keys = std::views::keys(model_);
-    has_changed = false;
-    for (const ComponentId component : std::vector(keys.begin(), keys.end())) {
-      has_changed |= model_.contains(component) &&
-                     (extend_known_links(component) || replace_component(component));
-    }
+    add_model(get_explainer().explain_events(events, {}).model);
+    has_changed = replace_components();
     has_changed |= merge_components();
     has_changed |= round == 0 && restart_from_switches(events);
   }
@@ -101,16 +80,6 @@ std::vector<ComponentId> ModelSearch::list_rival_parents(ComponentId component) 
   return {parents.begin(), parents.end()};
 }
 
-double ModelSearch::compute_component_cost(ComponentId component) const {
-  const ComponentIndex& components = table_.get_components();
-  return logs_.compute_log(components.count_peers(component)) +
-         (components.is_switch_set(component) ? kSwitchSetCost : 0.0);
-}
-
-double ModelSearch::compute_added_cost(ComponentId component) const {
-  return model_.contains(component) ? 0.0 : compute_component_cost(component);
-}
-
 void ModelSearch::add_model(Model model) {
   for (auto& [component, hypotheses] : model) {
     for (Hypothesis& hypothesis : hypotheses) {
@@ -121,58 +90,117 @@ void ModelSearch::add_model(Model model) {
 }
 
 double ModelSearch::remove_component(ComponentId component, Model& removed) {
-  double gain = -compute_component_cost(component);
+  double gain = -compute_cost(component);
   for (const Hypothesis& hypothesis : removed.insert(model_.extract(component)).position->second) {
     gain -= likelihood_.remove_hypothesis(hypothesis);
   }
   return gain;
 }
 
-bool ModelSearch::replace_component(ComponentId component) {
-  Model best;
-  double best_gain = remove_component(component, best);
-  const std::vector<EventId> events = list_events(best[component]);
-  const bool is_whole = whole_components_.contains(component);
-  std::uint64_t key = hash_values(component, is_whole);
-  for (const EventId id : events) {
-    key += likelihood_.hash_event(id);
+bool ModelSearch::replace_components() {
+  const auto keys = std::views::keys(model_);
+  const std::vector components(keys.begin(), keys.end());
+  // The widest go first, since a part of a component has an excess only over what that explains.
+  const auto first_link = std::ranges::find_if(
+      components, [&](ComponentId id) { return table_.get_components().is_link_component(id); });
+  bool has_changed = false;
+  for (const ComponentId component : std::span(components.begin(), first_link)) {
+    has_changed |= replace_component(component, nullptr);
   }
-  if (kept_components_.contains(key)) {
-    add_model(std::move(best));
-    return false;
+  // Few of the others share events, so their replacements are found at once.
+  const std::span others(first_link, components.end());
+  std::vector<Replacement> replacements(others.size());
+  likelihood_.run_tasks(others.size(), count_events(model_, others),
+                        [&](std::size_t index, Likelihood& likelihood) {
+                          if (model_.contains(others[index])) {
+                            replacements[index] = find_replacement(others[index], likelihood);
+                          }
+                        });
+  for (std::size_t index = 0; index < others.size(); ++index) {
+    has_changed |= replace_component(others[index], &replacements[index]);
   }
-  // A refit also joins the hypotheses that were added one by one.
-  if (Likelihood::Fit fit = fit_component(component, events); fit.gain > 0) {
-    best_gain = fit.gain - compute_component_cost(component);
-    best[component] = std::move(fit.hypotheses);
-  }
-  const auto is_other = [&](ComponentId other) { return other != component; };
-  std::vector<Alternatives> all_alternatives =
-      is_whole ? std::vector<Alternatives>(1)
-               : explain_at_each_depth(component, events, {is_other});
-  // A wide component can have the events of a link beside its own.
-  const ComponentIndex& components = table_.get_components();
-  if (components.spans_planes(component) || !components.is_link(components.get_site(component))) {
-    const auto is_link = [&](ComponentId other) {
-      return is_other(other) && components.is_link(components.get_site(other));
-    };
-    Alternatives split = explain_events(events, {is_link, component});
-    if (!is_whole || split.model.contains(component)) {
-      all_alternatives.push_back(std::move(split));
-    }
-  }
-  all_alternatives.push_back(release_minor_intervals(component, best[component]));
-  Alternatives& alternatives = *std::ranges::max_element(all_alternatives, {}, &Alternatives::gain);
-  const bool is_replaced = alternatives.gain > best_gain + kMinImprovement;
-  add_model(std::move(is_replaced ? alternatives.model : best));
-  if (!is_replaced) {
-    kept_components_.insert(key);
-  }
-  return is_replaced;
+  return has_changed;
 }
 
-ModelSearch::Alternatives ModelSearch::release_minor_intervals(
-    ComponentId component, std::span<const Hypothesis> hypotheses) {
+bool ModelSearch::replace_component(ComponentId component, Replacement* known) {
+  if (!model_.contains(component)) {
+    return false;
+  }
+  if (extend_known_links(component)) {
+    return true;
+  }
+  Replacement replacement = find_replacement(component, likelihood_, known);
+  Model removed;
+  remove_component(component, removed);
+  add_model(std::move(replacement.model));
+  if (!replacement.has_others) {
+    kept_components_.insert(replacement.key);
+  }
+  if (replacement.is_established) {
+    established_components_.insert(component);
+  }
+  return replacement.has_others;
+}
+
+ModelSearch::Replacement ModelSearch::find_replacement(ComponentId component,
+                                                       Likelihood& likelihood,
+                                                       Replacement* known) const {
+  Replacement result{hash_values(component, whole_components_.contains(component)),
+                     {{component, model_.at(component)}}};
+  std::vector<Hypothesis>& hypotheses = result.model[component];
+  const std::vector<EventId> events = list_events(hypotheses);
+  const Likelihood::Restorer restorer(likelihood, events);
+  double gain = -compute_cost(component);
+  for (const Hypothesis& hypothesis : hypotheses) {
+    gain -= likelihood.remove_hypothesis(hypothesis);
+  }
+  for (const EventId id : events) {
+    result.key += likelihood.hash_event(id);
+  }
+  if (known != nullptr && known->key == result.key) {
+    return std::move(*known);
+  }
+  if (kept_components_.contains(result.key)) {
+    return result;
+  }
+  const Explainer explainer{table_, likelihood, model_, component};
+  // A refit also joins the hypotheses that were added one by one.
+  if (Likelihood::Fit fit = explainer.fit_component(component, events); fit.gain > 0) {
+    gain = fit.gain - compute_cost(component);
+    hypotheses = std::move(fit.hypotheses);
+  }
+  const auto is_other = [&](ComponentId other) { return other != component; };
+  const bool is_whole = whole_components_.contains(component);
+  std::vector<Explanation> explanations =
+      is_whole || established_components_.contains(component)
+          ? std::vector<Explanation>(1)
+          : explainer.explain_at_each_depth(component, events, {is_other});
+  result.is_established = std::ranges::all_of(explanations, [&](const Explanation& explanation) {
+    return explanation.gain + kEstablishedMargin < gain;
+  });
+  // A wide component can have the events of a link beside its own.
+  const ComponentIndex& components = table_.get_components();
+  if (components.spans_planes(component) || !components.is_link_component(component)) {
+    const auto is_link = [&](ComponentId other) {
+      return is_other(other) && components.is_link_component(other);
+    };
+    Explanation split = explainer.explain_events(events, {is_link, component});
+    if (!is_whole || split.model.contains(component)) {
+      explanations.push_back(std::move(split));
+    }
+  }
+  explanations.push_back(release_minor_intervals(explainer, hypotheses));
+  Explanation& best = *std::ranges::max_element(explanations, {}, &Explanation::gain);
+  if (best.gain > gain + kMinImprovement) {
+    result.model = std::move(best.model);
+    result.has_others = true;
+  }
+  return result;
+}
+
+Explanation ModelSearch::release_minor_intervals(const Explainer& explainer,
+                                                 std::span<const Hypothesis> hypotheses) const {
+  const ComponentId component = hypotheses.front().population.component;
   std::size_t largest_count = 0;
   for (const Hypothesis& hypothesis : hypotheses) {
     largest_count =
@@ -192,7 +220,7 @@ ModelSearch::Alternatives ModelSearch::release_minor_intervals(
   }
   std::ranges::sort(minor_events);
   minor_events.erase(std::unique(minor_events.begin(), minor_events.end()), minor_events.end());
-  Alternatives result = explain_events(
+  Explanation result = explainer.explain_events(
       minor_events, {[&, &components = table_.get_components()](ComponentId other) {
         return other != component && components.get_depth(components.get_site(other)) >=
                                          components.get_depth(components.get_site(component));
@@ -200,14 +228,13 @@ ModelSearch::Alternatives ModelSearch::release_minor_intervals(
   if (result.model.empty()) {
     return result;
   }
-  auto others = std::views::join(std::views::values(result.model));
-  std::ranges::for_each(
-      others, [&](const Hypothesis& hypothesis) { likelihood_.add_hypothesis(hypothesis); });
-  Likelihood::Fit fit = fit_component(component, list_events(hypotheses));
-  std::ranges::for_each(
-      others, [&](const Hypothesis& hypothesis) { likelihood_.remove_hypothesis(hypothesis); });
-  if (fit.gain > compute_component_cost(component)) {
-    result.gain += fit.gain - compute_component_cost(component);
+  const Likelihood::Restorer restorer(explainer.likelihood, minor_events);
+  for (const Hypothesis& hypothesis : std::views::join(std::views::values(result.model))) {
+    explainer.likelihood.add_hypothesis(hypothesis);
+  }
+  Likelihood::Fit fit = explainer.fit_component(component, list_events(hypotheses));
+  if (fit.gain > compute_cost(component)) {
+    result.gain += fit.gain - compute_cost(component);
     result.model[component] = std::move(fit.hypotheses);
   }
   return result;
@@ -225,9 +252,10 @@ void ModelSearch::split_spines() {
     }
     Model removed;
     remove_component(component, removed);
-    add_model(explain_events(list_events(removed[component]), {[&](ComponentId id) {
-                               return std::ranges::count(cover->links, id) != 0;
-                             }})
+    add_model(get_explainer()
+                  .explain_events(list_events(removed[component]), {[&](ComponentId id) {
+                                    return std::ranges::count(cover->links, id) != 0;
+                                  }})
                   .model);
   }
 }
@@ -246,10 +274,10 @@ bool ModelSearch::restart_from_switches(std::span<const EventId> events) {
   for (const ComponentId component : old_components) {
     gain -= remove_component(component, old_model);
   }
-  Alternatives switches = explain_events(events, {[&](ComponentId id) {
-                                           return !components.spans_planes(id) &&
-                                                  !components.is_endpoint(components.get_site(id));
-                                         }});
+  Explanation switches = get_explainer().explain_events(
+      events, {[&](ComponentId id) {
+        return !components.spans_planes(id) && !components.is_endpoint(components.get_site(id));
+      }});
   const bool is_better = gain + switches.gain > 0;
   add_model(std::move(is_better ? switches.model : old_model));
   return is_better;
@@ -287,8 +315,8 @@ bool ModelSearch::extend_known_links(ComponentId component) {
   for (const auto& [link, ids] : link_events) {
     std::vector<EventId> all_ids;
     std::ranges::set_union(list_events(removed[link]), ids, std::back_inserter(all_ids));
-    if (Likelihood::Fit fit = fit_component(link, all_ids); fit.gain > 0) {
-      gain += fit.gain - compute_component_cost(link);
+    if (Likelihood::Fit fit = get_explainer().fit_component(link, all_ids); fit.gain > 0) {
+      gain += fit.gain - compute_cost(link);
       add_model({{link, std::move(fit.hypotheses)}});
     }
   }
@@ -355,8 +383,8 @@ bool ModelSearch::merge_children(ComponentId parent, std::span<const ComponentId
     hypotheses.insert(hypotheses.end(), removed[child].begin(), removed[child].end());
   }
   const std::vector<EventId> events = list_events(hypotheses);
-  Likelihood::Fit fit = fit_component(parent, events);
-  double gain = fit.gain - compute_component_cost(parent);
+  Likelihood::Fit fit = get_explainer().fit_component(parent, events);
+  double gain = fit.gain - compute_cost(parent);
   const std::vector<ComponentId> concurrent_children = list_concurrent_components(removed);
   const bool has_all_ports =
       covers_leaf_ports(table_.get_components(), parent, concurrent_children);
@@ -376,7 +404,8 @@ bool ModelSearch::merge_children(ComponentId parent, std::span<const ComponentId
     whole_components_.insert(parent);
     return true;
   }
-  Alternatives rest = explain_events(events, {[&](ComponentId other) { return other != parent; }});
+  Explanation rest =
+      get_explainer().explain_events(events, {[&](ComponentId other) { return other != parent; }});
   gain += rest.gain;
   if (gain > old_gain + kMinImprovement) {
     add_model(std::move(rest.model));
@@ -393,18 +422,6 @@ bool ModelSearch::merge_children(ComponentId parent, std::span<const ComponentId
   return false;
 }
 
-Likelihood::Fit ModelSearch::fit_component(ComponentId component, std::span<const EventId> events) {
-  std::vector<ComponentEvent> component_events;
-  for (const EventId id : events) {
-    const Event& event = table_.get_events()[id];
-    if (const SideMask sides =
-            table_.get_components().find_sides(component, event.route, event.plane)) {
-      component_events.push_back({id, sides});
-    }
-  }
-  return likelihood_.fit_component(component, component_events, /*extends_fault=*/false);
-}
-
 double ModelSearch::compute_replacement_loss(std::span<const ComponentId> components,
                                              std::span<const ComponentId> rivals) {
   Model removed;
@@ -415,143 +432,12 @@ double ModelSearch::compute_replacement_loss(std::span<const ComponentId> compon
     loss += remove_component(component, removed);
     std::ranges::copy(removed[component], std::back_inserter(hypotheses));
   }
-  loss -= explain_events(list_events(hypotheses),
-                         {[&](ComponentId id) { return std::ranges::count(rivals, id) != 0; }})
+  loss -= get_explainer()
+              .explain_events(list_events(hypotheses),
+                              {[&](ComponentId id) { return std::ranges::count(rivals, id) != 0; }})
               .gain;
   add_model(std::move(removed));
   return loss;
-}
-
-std::vector<ModelSearch::Alternatives> ModelSearch::find_alternatives(
-    ComponentId component, std::span<const EventId> events, double min_single_gain) {
-  const ComponentIndex& components = table_.get_components();
-  const SiteId site = components.get_site(component);
-  const auto is_allowed = [&](ComponentId other) {
-    return components.is_link(site) ? other != component : components.get_site(other) != site;
-  };
-  return explain_at_each_depth(component, events, {is_allowed, std::nullopt, min_single_gain});
-}
-
-std::vector<ModelSearch::Alternatives> ModelSearch::explain_at_each_depth(
-    ComponentId component, std::span<const EventId> events, Restriction restriction) {
-  const auto get_depth = [&components = table_.get_components()](ComponentId id) {
-    return components.get_depth(components.get_site(id));
-  };
-  int min_depth = 0;
-  restriction.is_allowed = [&, is_allowed = restriction.is_allowed](ComponentId other) {
-    return get_depth(other) >= min_depth && is_allowed(other);
-  };
-  std::vector<Alternatives> alternatives;
-  while (min_depth <= ComponentIndex::kLinkDepth) {
-    alternatives.push_back(explain_events(events, restriction));
-    restriction.min_single_gain = HUGE_VAL;
-    min_depth = std::max(alternatives.back().first_depth + 1, get_depth(component));
-  }
-  if (get_depth(component) < ComponentIndex::kLinkDepth) {
-    min_depth = 0;
-    alternatives.push_back(explain_events(events, {[&](ComponentId other) {
-                                            return model_.contains(other) &&
-                                                   restriction.is_allowed(other);
-                                          }}));
-  }
-  return alternatives;
-}
-
-ModelSearch::Alternatives ModelSearch::explain_events(std::span<const EventId> events,
-                                                      const Restriction& restriction) {
-  std::vector<double> survivals;
-  for (const EventId id : events) {
-    survivals.push_back(likelihood_.get_survival(id));
-  }
-  const EventGroups groups(table_, likelihood_, events);
-  Alternatives result;
-  const std::vector<const ComponentEvents*> added_groups =
-      add_best_groups(groups.get_groups(), restriction, result);
-  // The last one has been fitted with all others.
-  for (std::size_t index = 0; index + 1 < added_groups.size(); ++index) {
-    const ComponentEvents& group = *added_groups[index];
-    Likelihood::Fit old_fit{-compute_added_cost(group.component),
-                            std::move(result.model.extract(group.component).mapped())};
-    for (const Hypothesis& hypothesis : old_fit.hypotheses) {
-      old_fit.gain -= likelihood_.remove_hypothesis(hypothesis);
-    }
-    result.gain -= old_fit.gain;
-    Likelihood::Fit fit = fit_group(group);
-    if (std::max(fit.gain, old_fit.gain) > 0) {
-      add_fit(group.component, std::move(fit.gain > old_fit.gain ? fit : old_fit), result);
-    }
-  }
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    likelihood_.set_survival(events[index], survivals[index]);
-  }
-  return result;
-}
-
-Likelihood::Fit ModelSearch::fit_group(const ComponentEvents& group) {
-  Likelihood::Fit fit =
-      likelihood_.fit_component(group.component, group.events, model_.contains(group.component));
-  fit.gain -= compute_added_cost(group.component);
-  return fit;
-}
-
-double ModelSearch::compute_group_gain(const ComponentEvents& group) {
-  return likelihood_.compute_gain(group.component, group.events, model_.contains(group.component)) -
-         compute_added_cost(group.component);
-}
-
-void ModelSearch::add_fit(ComponentId component, Likelihood::Fit fit, Alternatives& result) {
-  for (const Hypothesis& hypothesis : fit.hypotheses) {
-    result.gain += likelihood_.add_hypothesis(hypothesis);
-  }
-  result.gain -= compute_added_cost(component);
-  result.model[component] = std::move(fit.hypotheses);
-}
-
-// An added hypothesis only lowers the gains of the others, so a stale gain is an upper bound.
-std::vector<const ComponentEvents*> ModelSearch::add_best_groups(
-    std::span<const ComponentEvents> groups, const Restriction& restriction, Alternatives& result) {
-  std::priority_queue<std::pair<double, std::size_t>> queue;
-  std::pair<double, std::size_t> deferred_entry;
-  for (std::size_t index = 0; index < groups.size(); ++index) {
-    const ComponentEvents& group = groups[index];
-    double gain = group.max_gain - compute_added_cost(group.component);
-    if (group.component == restriction.deferred_component) {
-      deferred_entry = {gain, index};
-    }
-    if (gain <= 0 || !restriction.is_allowed(group.component)) {
-      continue;
-    }
-    gain = gain >= restriction.min_single_gain ? compute_group_gain(group) : gain;
-    if (gain >= restriction.min_single_gain) {
-      result.single_gains.emplace_back(group.component, gain);
-    }
-    queue.emplace(gain, index);
-  }
-  std::vector<const ComponentEvents*> added_groups;
-  while (!queue.empty() && queue.top().first > 0) {
-    const std::size_t index = queue.top().second;
-    queue.pop();
-    const double next_gain = queue.empty() ? 0.0 : std::max(queue.top().first, 0.0);
-    const ComponentEvents& group = groups[index];
-    const double max_gain = std::accumulate(group.events.begin(), group.events.end(),
-                                            -compute_added_cost(group.component),
-                                            [&](double sum, const ComponentEvent& event) {
-                                              return sum + likelihood_.compute_max_gain(event.id);
-                                            });
-    const double gain = max_gain <= next_gain / 2 ? max_gain : compute_group_gain(group);
-    if (gain <= 0 || gain < next_gain) {
-      queue.emplace(gain, index);
-      continue;
-    }
-    add_fit(group.component, fit_group(group), result);
-    if (added_groups.empty()) {
-      result.first_depth =
-          table_.get_components().get_depth(table_.get_components().get_site(group.component));
-      queue.push(deferred_entry);
-    }
-    added_groups.push_back(&group);
-  }
-  return added_groups;
 }
 
 }  // namespace spray::suspects

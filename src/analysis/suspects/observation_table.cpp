@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
 #include <tuple>
 
 #include "analysis/suspects/reported_events.hpp"
+#include "base/parallel.hpp"
 
 namespace spray::suspects {
 namespace {
@@ -17,82 +17,58 @@ std::size_t get_port_index(Signal signal) { return signal == Signal::kPortDown ?
 
 }  // namespace
 
-// Counts the unaffected packets of a population in a growing prefix of the stripes.
-class ObservationTable::StripeCounter {
+// Counts the unaffected packets of every population of one signal in a growing prefix of the
+// stripes.
+class ObservationTable::PacketCounter {
  public:
-  StripeCounter(const ObservationTable& table, const Population& population)
-      : stripes_(table.log_.stripes),
-        signal_(population.signal),
-        planes_(table.components_.get_planes(population.component)),
-        // A port's state shows in the packets that it sends.
-        sides_(is_port_signal(signal_) ? kSourceSide : population.sides) {
-    const SiteId site = table.components_.get_site(population.component);
-    entries_ = std::span(table.site_entries_)
-                   .first(table.site_offsets_[site + 1])
-                   .subspan(table.site_offsets_[site]);
-    if (entries_.size() > kMinSummedEntryCount) {
-      block_sums_ = &table.block_sums_[std::uint64_t{population.component} << 16 |
-                                       static_cast<std::uint64_t>(signal_) << 8 | sides_];
-      if (block_sums_->empty()) {
-        for (std::size_t end = 0; end <= entries_.size(); end += kBlockSize) {
-          block_sums_->push_back(add_entries(end));
-        }
-        position_ = count_ = 0;
+  PacketCounter(const ObservationTable& table, Signal signal)
+      : table_(table),
+        signal_(signal),
+        counts_(table.components_.get_id(table.components_.get_site_count())) {}
+
+  void add_stripes(std::size_t end) {
+    const ComponentIndex& components = table_.components_;
+    for (; stripe_count_ < end; ++stripe_count_) {
+      const LoggedStripe& stripe = table_.log_.stripes[stripe_count_];
+      const PlaneMask planes = stripe.unaffected[signal_];
+      if (planes == 0) {
+        continue;
       }
+      components.visit_sites(stripe.route, [&](SiteId site, SideMask sides) {
+        const int count = components.count_crossings(site, stripe.route);
+        counts_[components.get_id(site)][sides - 1] += count * std::popcount(planes);
+        visit_planes(planes, [&](std::uint32_t plane) {
+          counts_[components.get_id(site, plane)][sides - 1] += count;
+        });
+      });
     }
   }
 
-  // `stripe_count` must not decrease between calls.
-  double count_packets(std::size_t stripe_count) {
-    const auto is_before = [&](const SiteEntry& entry) {
-      return entry.stripe_index < stripe_count;
-    };
-    std::span<const SiteEntry> rest = entries_.subspan(position_);
-    if (rest.size() > kBlockSize && !is_before(rest[kBlockSize])) {
-      rest = rest.first(kBlockSize);
-    }
-    const std::size_t end =
-        position_ +
-        static_cast<std::size_t>(std::ranges::partition_point(rest, is_before) - rest.begin());
-    if (block_sums_ != nullptr && end / kBlockSize > position_ / kBlockSize) {
-      position_ = end - end % kBlockSize;
-      count_ = (*block_sums_)[end / kBlockSize];
-    }
-    return add_entries(end);
+  [[nodiscard]] std::uint32_t get_count(ComponentId id, SideMask sides) const {
+    // A port's state shows in the packets that it sends.
+    sides = is_port_signal(signal_) ? kSourceSide : sides;
+    const auto [source_count, destination_count, both_count] = counts_[id];
+    return ((sides & kSourceSide) != 0 ? source_count : 0) +
+           ((sides & kDestinationSide) != 0 ? destination_count : 0) + both_count;
   }
 
  private:
-  static constexpr std::size_t kBlockSize = 16;
-  static constexpr std::size_t kMinSummedEntryCount = 16 * kBlockSize;
-
-  std::uint32_t add_entries(std::size_t end) {
-    for (; position_ < end; ++position_) {
-      if (const SiteEntry entry = entries_[position_]; (entry.sides & sides_) != 0) {
-        count_ += std::popcount(stripes_[entry.stripe_index].unaffected[signal_] & planes_);
-      }
-    }
-    return count_;
-  }
-
-  std::span<const LoggedStripe> stripes_;
+  const ObservationTable& table_;
   Signal signal_;
-  PlaneMask planes_;
-  SideMask sides_;
-  std::span<const SiteEntry> entries_;
-  std::vector<std::uint32_t>* block_sums_ = nullptr;
-  std::size_t position_ = 0;
-  std::uint32_t count_ = 0;
+  std::vector<std::array<std::uint32_t, kBothSides>> counts_;  // By component, then sides less 1.
+  std::size_t stripe_count_ = 0;
 };
 
 ObservationTable::ObservationTable(const Scenario& scenario, const Topology& topology,
-                                   const Evidence& evidence)
+                                   const Evidence& evidence, std::uint32_t thread_count)
     : scenario_(scenario),
       components_(scenario, topology),
       counters_(scenario, components_, evidence),
       log_(join_logs(scenario, components_, counters_, evidence)) {
   add_port_events(evidence);
   if (log_.periods.data > 1) {
-    std::ranges::copy(list_reported_events(components_, evidence), std::back_inserter(log_.events));
+    std::ranges::copy(list_reported_events(components_, evidence, thread_count),
+                      std::back_inserter(log_.events));
     duplicate_counts_ = suspects::count_duplicates(components_, evidence);
   }
   if (log_.events.empty()) {
@@ -103,8 +79,17 @@ ObservationTable::ObservationTable(const Scenario& scenario, const Topology& top
                     event.route.spine, event.plane, event.is_data, event.observation_time,
                     event.count, event.core_code);
   });
-  index_stripes();
   set_windows();
+  std::uint32_t exposure_count = 0;
+  for (EventId id = 0; id < log_.events.size(); ++id) {
+    exposure_offsets_.push_back(exposure_count);
+    visit_components(id, [&](ComponentId component, ComponentEvent /*event*/) {
+      exposure_count += components_.is_link_component(component) ? 2 : 1;
+    });
+  }
+  exposures_.resize(exposure_count);
+  run_in_parallel(kSignalCount, log_.events.size() < kMinParallelEventCount ? 1 : thread_count,
+                  [&](std::size_t index) { set_exposures(static_cast<Signal>(index)); });
 }
 
 void ObservationTable::add_port_events(const Evidence& evidence) {
@@ -144,25 +129,6 @@ void ObservationTable::add_port_events(const Evidence& evidence) {
   }
 }
 
-void ObservationTable::index_stripes() {
-  site_offsets_.assign(components_.get_site_count() + 2, 0);
-  for (const LoggedStripe& stripe : log_.stripes) {
-    components_.visit_sites(stripe.route, [&](SiteId site, SideMask /*sides*/) {
-      site_offsets_[site + 2] += components_.count_crossings(site, stripe.route);
-    });
-  }
-  std::partial_sum(site_offsets_.begin(), site_offsets_.end(), site_offsets_.begin());
-  site_entries_.resize(site_offsets_.back());
-  for (std::uint32_t index = 0; index < log_.stripes.size(); ++index) {
-    components_.visit_sites(log_.stripes[index].route, [&](SiteId site, SideMask sides) {
-      for (int count = components_.count_crossings(site, log_.stripes[index].route); count != 0;
-           --count) {
-        site_entries_[site_offsets_[site + 1]++] = {index & (UINT32_MAX >> 2), sides & 3U};
-      }
-    });
-  }
-}
-
 void ObservationTable::set_windows() {
   const Picoseconds round_trip = scenario_.fabric.get_unloaded_round_trip();
   prior_stripe_count_ = 1.0;
@@ -172,6 +138,12 @@ void ObservationTable::set_windows() {
                                ? 1
                                : 0;
   }
+  double crossing_count = 0.0;
+  for (const LoggedStripe& stripe : log_.stripes) {
+    crossing_count += components_.count_crossings(ComponentIndex::kFabricSite, stripe.route);
+  }
+  mean_crossing_count_ =
+      std::max(crossing_count / (static_cast<double>(log_.stripes.size()) + 1), 1.0);
   const auto count_before = [](const auto& entries, Picoseconds time) {
     return static_cast<std::uint32_t>(
         std::ranges::partition_point(entries,
@@ -210,90 +182,134 @@ double ObservationTable::estimate_total(const Population& population) const {
   return std::max({site_count / scenario_.fabric.plane_count, counters_.get_packet_count(id), 1.0});
 }
 
-Exposure ObservationTable::compute_exposure(const Population& population,
-                                            std::span<const EventId> events) const {
-  Exposure exposure;
-  StripeCounter begin_counter(*this, population);
-  StripeCounter end_counter = begin_counter;
-  exposure.before.reserve(events.size());
-  exposure.through.reserve(events.size());
-  for (const EventId id : events) {
-    exposure.before.push_back(begin_counter.count_packets(windows_[id].begin));
-    exposure.through.push_back(end_counter.count_packets(windows_[id].end));
+ObservationTable::ExposureScale ObservationTable::compute_scale(
+    const Population& population, const PacketCounter& counter) const {
+  const auto [component, signal, sides] = population;
+  const double logged_count = counter.get_count(component, sides);
+  if (!is_estimated(signal)) {
+    return {logged_count};
   }
-  exposure.total = end_counter.count_packets(log_.stripes.size());
-  if (!is_estimated(population.signal)) {
-    return exposure;
+  const SiteId site = components_.get_site(component);
+  const double site_prior_count = prior_stripe_count_ * scenario_.fabric.plane_count;
+  double prior_count = components_.spans_planes(component) ? site_prior_count : prior_stripe_count_;
+  double total = (site == ComponentIndex::kFabricSite ? mean_crossing_count_ : 1.0) *
+                 estimate_total(population);
+  if (sides != kBothSides) {
+    // Like estimate_total, a direction's share is that of all planes, which avoidance does not
+    // change.
+    const ComponentId reference = components_.get_id(site);
+    total *= (counter.get_count(reference, sides) + site_prior_count / 2) /
+             (counter.get_count(reference, kBothSides) + site_prior_count);
+    prior_count /= 2;
   }
-  const bool is_one_way = population.sides != kBothSides;
-  const auto get_prior_count = [&](ComponentId id) {
-    return prior_stripe_count_ * (components_.spans_planes(id) ? scenario_.fabric.plane_count : 1);
-  };
-  const double prior_count = get_prior_count(population.component) / (is_one_way ? 2 : 1);
-  const double crossing_count =
-      components_.get_site(population.component) == ComponentIndex::kFabricSite
-          ? std::max(site_offsets_[1] / (static_cast<double>(log_.stripes.size()) + 1), 1.0)
-          : 1.0;
-  // Like estimate_total, a direction's share is that of all planes, which avoidance does not
-  // change.
-  const ComponentId reference =
-      is_port_signal(population.signal)
-          ? population.component
-          : components_.get_id(components_.get_site(population.component));
-  const auto count_logged_packets = [&](SideMask sides) {
-    return StripeCounter(*this, {reference, population.signal, sides})
-        .count_packets(log_.stripes.size());
-  };
-  const double reference_prior_count = get_prior_count(reference);
-  const double share = is_one_way
-                           ? (count_logged_packets(population.sides) + reference_prior_count / 2) /
-                                 (count_logged_packets(kBothSides) + reference_prior_count)
-                           : 1.0;
-  const double total = crossing_count * estimate_total(population) * share;
-  const double scale = total / (exposure.total + prior_count);
-  const double clock_share = is_port_signal(population.signal) ? 0.0 : kEventClockShare;
-  const auto estimate_count = [&](double count, std::uint32_t stripe_count, float rank) {
-    const double run_share = stripe_count / std::max(static_cast<double>(log_.stripes.size()), 1.0);
-    return (1 - clock_share) * scale * (count + prior_count * run_share) +
-           clock_share * total * rank;
-  };
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    const EventWindow& window = windows_[events[index]];
-    exposure.before[index] =
-        estimate_count(exposure.before[index], window.begin, window.begin_rank);
-    exposure.through[index] = estimate_count(exposure.through[index], window.end, window.end_rank);
-  }
-  exposure.total = total;
-  return exposure;
+  const double clock_share = is_port_signal(signal) ? 0.0 : kEventClockShare;
+  const double weight = (1 - clock_share) * total / (logged_count + prior_count);
+  return {total, weight,
+          weight * prior_count / std::max(static_cast<double>(log_.stripes.size()), 1.0),
+          clock_share * total};
 }
 
-Exposure ObservationTable::compute_inner_exposure(const Population& population,
-                                                  std::span<const EventId> events) const {
-  Exposure exposure;
-  StripeCounter begin_counter(*this, population);
-  StripeCounter end_counter = begin_counter;
-  std::uint32_t begin = 0;
-  for (const EventId id : events) {
-    begin = std::max(begin, windows_[id].inner_begin);
-    exposure.before.push_back(begin_counter.count_packets(begin));
-    exposure.through.push_back(end_counter.count_packets(windows_[id].inner_end));
+void ObservationTable::set_exposures(Signal signal) {
+  const auto events = std::ranges::equal_range(log_.events, signal, {}, &Event::signal);
+  if (events.empty()) {
+    return;
   }
-  return exposure;
+  const auto first_id = static_cast<EventId>(events.begin() - log_.events.begin());
+  const auto end_id = static_cast<EventId>(events.end() - log_.events.begin());
+  const auto visit_exposures = [&](EventId id, auto visit) {
+    visit_components(id, [&](ComponentId component, ComponentEvent event) {
+      const bool is_host = components_.is_host(components_.get_site(component));
+      visit(component, is_host ? kDestinationSide : kBothSides, exposures_[event.exposure_index]);
+      if (components_.is_link_component(component)) {
+        visit(component, event.sides, exposures_[event.exposure_index + 1]);
+      }
+    });
+  };
+  struct Query {
+    std::uint32_t stripe_count;
+    EventId id;
+    float Exposure::*field;
+  };
+  std::vector<Query> queries;
+  for (EventId id = first_id; id < end_id; ++id) {
+    queries.push_back({windows_[id].begin, id, &Exposure::before});
+    queries.push_back({windows_[id].end, id, &Exposure::through});
+    if (!is_estimated(signal)) {
+      queries.push_back({windows_[id].inner_begin, id, &Exposure::inner_before});
+      queries.push_back({windows_[id].inner_end, id, &Exposure::inner_through});
+    }
+  }
+  std::ranges::sort(queries, {}, &Query::stripe_count);
+  PacketCounter counter(*this, signal);
+  for (const Query& query : queries) {
+    counter.add_stripes(query.stripe_count);
+    visit_exposures(query.id, [&](ComponentId component, SideMask sides, Exposure& exposure) {
+      exposure.*query.field = static_cast<float>(counter.get_count(component, sides));
+    });
+  }
+  counter.add_stripes(log_.stripes.size());
+  for (EventId id = first_id; id < end_id; ++id) {
+    visit_exposures(id, [&](ComponentId component, SideMask sides, Exposure& exposure) {
+      const ExposureScale scale = compute_scale({component, signal, sides}, counter);
+      const EventWindow& window = windows_[id];
+      exposure.before =
+          static_cast<float>(scale.convert_count(exposure.before, window.begin, window.begin_rank));
+      exposure.through =
+          static_cast<float>(scale.convert_count(exposure.through, window.end, window.end_rank));
+      exposure.total = static_cast<float>(scale.total);
+    });
+  }
+  total_exposures_[signal] =
+      compute_scale({components_.get_id(ComponentIndex::kFabricSite), signal, kBothSides}, counter)
+          .total;
+}
+
+std::vector<double> ObservationTable::sum_exposures(
+    Signal signal, std::span<const ComponentId> components,
+    std::span<const std::pair<EventId, EventId>> ranges) const {
+  // The windows of consecutive ranges can overlap. Each edge has a stripe count, a rank and a sign.
+  std::vector<std::tuple<std::uint32_t, double, double>> edges;
+  for (const auto& [first, last] : ranges) {
+    edges.emplace_back(windows_[first].begin, windows_[first].begin_rank, -1.0);
+    edges.emplace_back(windows_[last].end, windows_[last].end_rank, 1.0);
+  }
+  std::ranges::sort(edges);
+  std::vector<double> sums(components.size());
+  double stripe_sum = 0.0;
+  double rank_sum = 0.0;
+  PacketCounter counter(*this, signal);
+  for (const auto& [stripe_count, rank, sign] : edges) {
+    counter.add_stripes(stripe_count);
+    stripe_sum += sign * stripe_count;
+    rank_sum += sign * rank;
+    for (std::size_t index = 0; index < sums.size(); ++index) {
+      sums[index] += sign * counter.get_count(components[index], kBothSides);
+    }
+  }
+  counter.add_stripes(log_.stripes.size());
+  for (std::size_t index = 0; index < sums.size(); ++index) {
+    sums[index] = compute_scale({components[index], signal, kBothSides}, counter)
+                      .convert_count(sums[index], stripe_sum, rank_sum);
+  }
+  return sums;
 }
 
 std::vector<Route> ObservationTable::list_unaffected_routes(const Population& population,
                                                             Picoseconds begin,
                                                             Picoseconds end) const {
   const SiteId site = components_.get_site(population.component);
+  const PlaneMask planes = components_.get_planes(population.component);
   std::vector<Route> routes;
-  for (std::uint32_t index = site_offsets_[site]; index < site_offsets_[site + 1]; ++index) {
-    const LoggedStripe& stripe = log_.stripes[site_entries_[index].stripe_index];
-    if (stripe.time >= begin && stripe.time <= end) {
-      routes.insert(routes.end(),
-                    std::popcount(stripe.unaffected[population.signal] &
-                                  components_.get_planes(population.component)),
-                    stripe.route);
-    }
+  for (auto stripe = std::ranges::lower_bound(log_.stripes, begin, {}, &LoggedStripe::time);
+       stripe != log_.stripes.end() && stripe->time <= end; ++stripe) {
+    components_.visit_sites(stripe->route, [&](SiteId other, SideMask /*sides*/) {
+      if (other == site) {
+        routes.insert(routes.end(),
+                      components_.count_crossings(site, stripe->route) *
+                          std::popcount(stripe->unaffected[population.signal] & planes),
+                      stripe->route);
+      }
+    });
   }
   return routes;
 }

@@ -1,8 +1,10 @@
 #include "analysis/suspects/reported_events.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/hash.hpp"
+#include "base/parallel.hpp"
 
 namespace spray::suspects {
 namespace {
@@ -66,20 +68,24 @@ class EventLister {
     std::size_t route_count = 0;
     visit_routes(kind, [&](const RouteEvents& /*route*/, double /*count*/) { ++route_count; });
     const bool limits_links = route_count > kMaxUnlimitedRouteCount;
-    std::unordered_map<std::uint64_t, double> loads;  // The events, over their limit.
+    // The events, over their limit: by component and epoch, and by component.
+    std::unordered_map<std::uint64_t, double> epoch_loads;
+    std::vector<double> loads(route_count == 0 ? 0
+                                               : components_.get_id(components_.get_site_count()));
     const auto visit_loads = [&](const RouteEvents& route, auto visit) {
       const bool is_doubtful = is_in_doubt(kind, route);
       components_.visit_sites(
           {route.source, route.destination, route.spine}, [&](SiteId site, SideMask /*sides*/) {
             const int depth = components_.get_depth(site);
             if (depth == 0 ? is_doubtful : depth == 1 && !components_.is_host(site)) {
-              visit(loads[hash_values(site, route.plane, route.first_time.count() >> epoch_shift_)],
+              visit(epoch_loads[hash_values(site, route.plane,
+                                            route.first_time.count() >> epoch_shift_)],
                     kMaxEpochEventCount);
             }
             if (depth == ComponentIndex::kLinkDepth && limits_links) {
-              visit(loads[hash_values(site, route.plane)], kMaxLinkEventCount);
+              visit(loads[components_.get_id(site, route.plane)], kMaxLinkEventCount);
             } else if (depth == 0 && is_doubtful) {
-              visit(loads[hash_values(site, route.plane)], kMaxDoubtfulEventCount);
+              visit(loads[components_.get_id(site, route.plane)], kMaxDoubtfulEventCount);
             }
           });
     };
@@ -149,14 +155,18 @@ class EventLister {
 
 }  // namespace
 
-std::vector<Event> list_reported_events(const ComponentIndex& components,
-                                        const Evidence& evidence) {
-  std::vector<Event> events;
+std::vector<Event> list_reported_events(const ComponentIndex& components, const Evidence& evidence,
+                                        std::uint32_t thread_count) {
+  constexpr std::array kSignals{std::pair{EventKind::kCorrupt, Signal::kReportedCorrupt},
+                                std::pair{EventKind::kLost, Signal::kReportedLost},
+                                std::pair{EventKind::kLate, Signal::kReportedLate}};
   const EventLister lister(components, evidence);
-  lister.append_events(EventKind::kCorrupt, Signal::kReportedCorrupt, events);
-  lister.append_events(EventKind::kLost, Signal::kReportedLost, events);
-  lister.append_events(EventKind::kLate, Signal::kReportedLate, events);
-  return events;
+  std::array<std::vector<Event>, kSignals.size()> events;
+  run_in_parallel(kSignals.size(), thread_count, [&](std::size_t index) {
+    lister.append_events(kSignals.at(index).first, kSignals.at(index).second, events.at(index));
+  });
+  const auto all_events = std::views::join(events);
+  return {all_events.begin(), all_events.end()};
 }
 
 std::unordered_map<ComponentId, double> count_duplicates(const ComponentIndex& components,

@@ -60,17 +60,15 @@ struct Assessment {
 // Decides which components of the model are suspects, and which of those are confirmed.
 class SuspectFinder {
  public:
-  SuspectFinder(const Scenario& scenario, const ObservationTable& table)
+  SuspectFinder(const Scenario& scenario, const ObservationTable& table, std::uint32_t thread_count)
       : scenario_(scenario),
         table_(table),
         components_(table.get_components()),
-        search_(table),
+        search_(table, thread_count),
         errors_(scenario, table, search_.get_model()) {}
 
   std::vector<Suspect> list_suspects() {
-    for (const auto& [component, hypotheses] : search_.get_model()) {
-      assess_model_component(component, hypotheses);
-    }
+    assess_model();
     test_shared_rivals();
     discount_known_rivals();
     discount_common_failures();
@@ -160,7 +158,7 @@ class SuspectFinder {
     double sum = 0.0;
     double maximum = 0.0;
     for (const auto& [rival, hypotheses] : rivals) {
-      double cost = is_small_part && are_outages ? search_.compute_component_cost(rival) : 0.0;
+      double cost = is_small_part && are_outages ? compute_component_cost(components_, rival) : 0.0;
       for (const Hypothesis& hypothesis : hypotheses) {
         cost += ((is_link && !components_.contains(component, rival)) || is_small_part
                      ? hypothesis.size_cost
@@ -173,12 +171,13 @@ class SuspectFinder {
     return sum - maximum;
   }
 
-  // Requires that the likelihood lacks `hypotheses`. `cost` is that of choosing the component.
+  // Requires that `likelihood` lacks `hypotheses`. `cost` is that of choosing the component.
   Assessment assess_component(ComponentId component, std::vector<Hypothesis> hypotheses,
-                              double cost) {
+                              double cost, Likelihood& likelihood) const {
+    const Explainer explainer{table_, likelihood, search_.get_model()};
     const std::vector<EventId> events = list_events(hypotheses);
     Assessment assessment{component, std::move(hypotheses),
-                          search_.fit_component(component, events).gain - cost};
+                          explainer.fit_component(component, events).gain - cost};
     if (assessment.gain <= 0) {
       return assessment;
     }
@@ -195,14 +194,19 @@ class SuspectFinder {
     const double min_gain = assessment.gain - margin - kMisfitMargin * estimate_count;
     const double min_single_gain =
         assessment.gain - margin - kMisfitMargin * event_count - kEstimateMargin * estimate_count;
-    for (ModelSearch::Alternatives& alternatives :
-         search_.find_alternatives(component, events, min_single_gain)) {
-      std::ranges::stable_sort(alternatives.single_gains, std::greater{},
+    // No rival of a switch has its site in another plane.
+    const SiteId site = components_.get_site(component);
+    const auto is_allowed = [&](ComponentId other) {
+      return components_.is_link(site) ? other != component : components_.get_site(other) != site;
+    };
+    for (Explanation& explanation : explainer.explain_at_each_depth(
+             component, events, {is_allowed, std::nullopt, min_single_gain})) {
+      std::ranges::stable_sort(explanation.single_gains, std::greater{},
                                &std::pair<ComponentId, double>::second);
-      for (const auto& [rival, gain] : alternatives.single_gains) {
+      for (const auto& [rival, gain] : explanation.single_gains) {
         assessment.rivals.push_back({min_single_gain - gain, {rival}});
       }
-      const auto keys = std::views::keys(alternatives.model);
+      const auto keys = std::views::keys(explanation.model);
       const std::vector rivals(keys.begin(), keys.end());
       if (components_.is_covered(component, rivals)) {
         continue;
@@ -210,8 +214,8 @@ class SuspectFinder {
       const bool is_single = std::ranges::count_if(rivals, [&](ComponentId rival) {
                                return !search_.get_model().contains(rival);
                              }) == 1;
-      assessment.rivals.push_back({(is_single ? min_single_gain : min_gain) - alternatives.gain -
-                                       compute_split_cost(component, alternatives.model),
+      assessment.rivals.push_back({(is_single ? min_single_gain : min_gain) - explanation.gain -
+                                       compute_split_cost(component, explanation.model),
                                    rivals});
     }
     return assessment;
@@ -265,21 +269,53 @@ class SuspectFinder {
   }
 
   // Each switch of a confirmed set is a suspect, and is confirmed only by its own events.
-  void assess_members(const Assessment& set) {
-    for (const ComponentId member : list_members(set.component, list_events(set.hypotheses))) {
-      std::vector<Hypothesis> hypotheses = set.hypotheses;
-      for (Hypothesis& hypothesis : hypotheses) {
-        hypothesis.population.component = member;
-        std::erase_if(hypothesis.events, [&](EventId id) {
-          return (components_.get_planes(member) >> table_.get_events()[id].plane & 1) == 0;
+  std::vector<Assessment> assess_members(const Assessment& set, Likelihood& likelihood) const {
+    const std::vector<EventId> events = list_events(set.hypotheses);
+    const std::vector<ComponentId> members = list_members(set.component, events);
+    std::vector<Assessment> assessments(members.size());
+    likelihood.run_tasks(
+        members.size(), events.size(), [&](std::size_t index, Likelihood& own_likelihood) {
+          std::vector<Hypothesis> hypotheses = set.hypotheses;
+          for (Hypothesis& hypothesis : hypotheses) {
+            hypothesis.population.component = members[index];
+            std::erase_if(hypothesis.events, [&](EventId id) {
+              return (components_.get_planes(members[index]) >> table_.get_events()[id].plane &
+                      1) == 0;
+            });
+          }
+          std::erase_if(hypotheses, [](const Hypothesis& entry) { return entry.events.empty(); });
+          assessments[index] = assess_component(members[index], std::move(hypotheses),
+                                                -kMemberBonus, own_likelihood);
         });
-      }
-      std::erase_if(hypotheses, [](const Hypothesis& entry) { return entry.events.empty(); });
-      assessments_.push_back(assess_component(member, std::move(hypotheses), -kMemberBonus));
-    }
+    return assessments;
   }
 
-  void assess_model_component(ComponentId component, std::span<const Hypothesis> hypotheses) {
+  void assess_model() {
+    const auto keys = std::views::keys(search_.get_model());
+    const std::vector components(keys.begin(), keys.end());
+    std::vector<std::vector<Assessment>> results(components.size());
+    // A component with many events has the threads to itself.
+    std::vector<ComponentId> small_components;
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < components.size(); ++index) {
+      if (count_events(search_.get_model(), {&components[index], 1}) < kMinParallelEventCount) {
+        small_components.push_back(components[index]);
+        indexes.push_back(index);
+      } else {
+        results[index] = assess_model_component(components[index], search_.get_likelihood());
+      }
+    }
+    search_.get_likelihood().run_tasks(
+        indexes.size(), count_events(search_.get_model(), small_components),
+        [&](std::size_t index, Likelihood& likelihood) {
+          results[indexes[index]] = assess_model_component(small_components[index], likelihood);
+        });
+    std::ranges::move(std::views::join(results), std::back_inserter(assessments_));
+  }
+
+  std::vector<Assessment> assess_model_component(ComponentId component,
+                                                 Likelihood& likelihood) const {
+    const std::span<const Hypothesis> hypotheses = search_.get_model().at(component);
     std::vector<Hypothesis> faults;
     bool is_certain = false;
     for (const Hypothesis& hypothesis : hypotheses) {
@@ -290,13 +326,9 @@ class SuspectFinder {
       }
     }
     if (faults.empty()) {
-      return;
+      return {};
     }
-    Likelihood& likelihood = search_.get_likelihood();
-    std::vector<std::pair<EventId, double>> survivals;
-    for (const EventId id : list_events(hypotheses)) {
-      survivals.emplace_back(id, likelihood.get_survival(id));
-    }
+    const Likelihood::Restorer restorer(likelihood, list_events(hypotheses));
     for (const Hypothesis& hypothesis : hypotheses) {
       likelihood.remove_hypothesis(hypothesis);
     }
@@ -304,8 +336,8 @@ class SuspectFinder {
       likelihood.set_survival(
           id, std::min(likelihood.get_survival(id), errors_.bound_survival(component, id)));
     }
-    Assessment assessment =
-        assess_component(component, std::move(faults), search_.compute_component_cost(component));
+    Assessment assessment = assess_component(
+        component, std::move(faults), compute_component_cost(components_, component), likelihood);
     assessment.is_certain = is_certain && !has_sparse_events(assessment) &&
                             !is_blurred_by_pods(assessment) &&
                             !is_absent_from_logs(table_, assessment.hypotheses) &&
@@ -321,13 +353,12 @@ class SuspectFinder {
       assessment.rivals.push_back({0.0, std::move(cover->links)});
     }
     if (assessment.is_confirmed() && components_.is_switch_set(component)) {
-      assess_members(assessment);
-    } else if (assessment.gain > kMinListedGain && !is_set_of_stray_events(assessment)) {
-      assessments_.push_back(std::move(assessment));
+      return assess_members(assessment, likelihood);
     }
-    for (const auto& [id, survival] : survivals) {
-      likelihood.set_survival(id, survival);
+    if (assessment.gain <= kMinListedGain || is_set_of_stray_events(assessment)) {
+      return {};
     }
+    return {std::move(assessment)};
   }
 
   // Rivals that are too costly for one suspect can replace two together.
@@ -487,9 +518,9 @@ class SuspectFinder {
 }  // namespace
 
 std::vector<Suspect> find_suspects(const Scenario& scenario, const Topology& topology,
-                                   const Evidence& evidence) {
-  const ObservationTable table(scenario, topology, evidence);
-  std::vector<Suspect> suspects = SuspectFinder(scenario, table).list_suspects();
+                                   const Evidence& evidence, std::uint32_t thread_count) {
+  const ObservationTable table(scenario, topology, evidence, thread_count);
+  std::vector<Suspect> suspects = SuspectFinder(scenario, table, thread_count).list_suspects();
   std::ranges::stable_sort(suspects, {}, [](const Suspect& suspect) {
     return std::tuple(!suspect.is_confirmed, -suspect.severity);
   });

@@ -31,8 +31,9 @@ struct Suspect {
 };
 
 // The confirmed ones first, and the most severe of those. Reads the nominal fabric, its cables and
-// the kind of label from `scenario`, but not its faults.
+// the kind of label from `scenario`, but not its faults. The result does not depend on
+// `thread_count`.
 std::vector<Suspect> find_suspects(const Scenario& scenario, const Topology& topology,
-                                   const Evidence& evidence);
+                                   const Evidence& evidence, std::uint32_t thread_count);
 
 }  // namespace spray::suspects

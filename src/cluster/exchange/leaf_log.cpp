@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/system/parallel.hpp"
+#include "base/parallel.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "base/parallel.hpp"
 #include "base/timing_trace.hpp"
-#include "cluster/system/parallel.hpp"
 
 namespace spray::cluster {
 

@@ -4,9 +4,9 @@
 #include <ranges>
 #include <utility>
 
+#include "base/parallel.hpp"
 #include "base/timing_trace.hpp"
 #include "cluster/protocol/leaf_result.hpp"
-#include "cluster/system/parallel.hpp"
 #include "scenario/limits.hpp"
 #include "sim/engine/estimate.hpp"
 #include "sim/engine/simulation.hpp"

@@ -7,7 +7,7 @@
 #include <future>
 #include <vector>
 
-namespace spray::cluster {
+namespace spray {
 
 // Calls `function` with each index below `count`, on up to `thread_count` threads.
 inline void run_in_parallel(std::size_t count, std::uint32_t thread_count,
@@ -29,4 +29,4 @@ inline void run_in_parallel(std::size_t count, std::uint32_t thread_count,
   }
 }
 
-}  // namespace spray::cluster
+}  // namespace spray
