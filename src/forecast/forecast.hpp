@@ -8,7 +8,7 @@
 #include "forecast/strata.hpp"
 
 // What faults cost a long job: the ideal time of every step, corrected by a sample of simulated
-// steps. docs/forecast.md describes the method. Times in doubles are picoseconds.
+// steps. README.md describes the method. Times in doubles are picoseconds.
 namespace spray::forecast {
 
 struct SamplingLimits {

@@ -8,7 +8,7 @@ namespace spray::report {
 // failed.
 metrics::PaceScore get_pace_score(const RunSummary& summary, std::uint32_t fault_index);
 
-// The verdict on promise 3, as docs/verdicts.md defines it.
+// The verdict on promise 3, as verdicts/README.md defines it.
 PromiseResult judge_failover(const RunSummary& summary);
 
 }  // namespace spray::report

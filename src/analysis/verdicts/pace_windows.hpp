@@ -10,7 +10,7 @@
 #include "analysis/verdicts/failure_period.hpp"
 #include "base/flat_array.hpp"
 
-// The periods and windows of the pace test, as docs/verdicts.md defines them.
+// The periods and windows of the pace test, as verdicts/README.md defines them.
 namespace spray::metrics {
 
 inline constexpr std::int64_t kNoSlot = std::numeric_limits<std::int64_t>::max();

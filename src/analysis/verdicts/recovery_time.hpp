@@ -11,7 +11,7 @@
 
 namespace spray::metrics {
 
-// Measures the recovery times of one step on the receivers of one leaf, as docs/verdicts.md defines
+// Measures the recovery times of one step on the receivers of one leaf, as verdicts/README.md defines
 // them. The result of a FailurePeriod goes to the first of its faults.
 class RecoveryMeter {
  public:
