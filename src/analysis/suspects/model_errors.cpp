@@ -181,10 +181,12 @@ bool ModelErrors::is_behind_other_faults(ComponentId component,
     }
     // A switch has so many routes that a link of it can have a fault before or after its own. The
     // rate of a few logged packets says nothing about that of the reports.
-    return entry->second && (components.is_link(components.get_site(other.population.component)) ||
-                             (is_reported_signal(other.population.signal) == is_reported_signal(event.signal) && probability < kMaxRateRatio * other.probability &&
-                              event.time + blur_time_ >= other.intervals.front().begin &&
-                              event.time - blur_time_ <= other.intervals.back().end));
+    return entry->second &&
+           (components.is_link(components.get_site(other.population.component)) ||
+            (is_reported_signal(other.population.signal) == is_reported_signal(event.signal) &&
+             probability < kMaxRateRatio * other.probability &&
+             event.time + blur_time_ >= other.intervals.front().begin &&
+             event.time - blur_time_ <= other.intervals.back().end));
   };
   const std::vector<EventId> events = list_events(hypotheses);
   const auto count = std::ranges::count_if(events, [&](EventId id) {

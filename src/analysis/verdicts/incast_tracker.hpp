@@ -10,7 +10,8 @@
 
 namespace spray::metrics {
 
-// Measures promise 4 at the receivers of incast blocks on one leaf, as verdicts/README.md defines it.
+// Measures promise 4 at the receivers of incast blocks on one leaf, as verdicts/README.md defines
+// it.
 class IncastTracker {
  public:
   explicit IncastTracker(const LeafContext& context);

@@ -11,8 +11,8 @@
 
 namespace spray::metrics {
 
-// Measures the recovery times of one step on the receivers of one leaf, as verdicts/README.md defines
-// them. The result of a FailurePeriod goes to the first of its faults.
+// Measures the recovery times of one step on the receivers of one leaf, as verdicts/README.md
+// defines them. The result of a FailurePeriod goes to the first of its faults.
 class RecoveryMeter {
  public:
   RecoveryMeter(const LeafContext& context, const OutgoingSizesCache& outgoing_sizes,
