@@ -36,9 +36,11 @@ GroupEndpoint::GroupEndpoint(EndpointSettings settings) {
 GroupEndpoint::~GroupEndpoint() {
   const std::lock_guard lock(mutex_);
   if (messenger_ && request_count_ != 0) {
-    close_after_failure(nullptr);
+    messenger_->abort_channels(kFailureReportTimeout);
   }
   messenger_.reset();
+  // `progress_thread_` can poll until it is destroyed.
+  failure_ = std::make_exception_ptr(GroupError("the endpoint is closed"));
 }
 
 template <typename Function>
