@@ -79,3 +79,25 @@ Local workers have neither a tunnel nor a hypervisor that withholds cores, and o
 **It is the tail.** The median owner has finished a round after 31 ms and the last after 56. The last one is usually a machine of which the hypervisor has stopped one core, and every machine had that turn. The disk and the sockets matter little.
 Replaying the trace's computing times with an exchange of 7.5 ms gives the measured rounds within 5%. With half windows and one half of slack it gives 46 ms instead of 56, and quarters gain nothing more.
 The two moves of leaves did not pay: a round took 46 ms before them, and 69 and 61 ms after, with up to 28 leaves on a machine.
+
+In one process the same job took 8,697 s of CPU time, on a loaded development machine and without the profile, and gave the same digest and writes.csv.
+
+### Half windows
+
+0429b791 [pipelines](pipelined-round.md) the rounds in half windows. On the same machines, twenty minutes later, the worst of them lost 29 to 47% of their time.
+
+| Mode, in the order of the runs | Result |
+| --- | --- |
+| Off, on, off, on: the first 22 s, without checkpoints | 64, 70, 75 and 115 ms a round. The hosts' drift exceeds the effect |
+| `auto`, the whole job | 108 s. 1,270 of 1,603 rounds were pipelined. Across its 38 switches a pipelined round took 0.92 of the time, a figure that the selection favours |
+
+The tasks took 9 to 14% more CPU time, and the owners sent 13% more. The replay had promised 0.82, but it charged nothing for the halves.
+
+## Hard cases
+
+The same machines and build, one run each. None had run at full size before.
+
+| Job | Time and limit | Slowest write over ideal | What only the full size showed |
+| --- | --- | --- | --- |
+| `meridian-field.toml` | 297 s; 48 s | 1.020 | The coordinator wrote the output for 82 s, 66 of them after the rows, in the search among 5,277 faults. About 4,900 dead links were reported as `flapping`. After the moves, the last owner was last through more work, by 30 ms a round |
+| `campus.toml` | 375 s; 103 s | 1.150; at 2,048 hosts it had been 1.026 | All 73 sampled writes that ended after 6,400 us were from or to the first NIC of a pod, which is its arbiter. None of the 16 lossy core links was a suspect. One move kept only 1,231 of 2,048 leaves, and stalled for 12 s |

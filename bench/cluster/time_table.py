@@ -218,6 +218,8 @@ def print_totals(rounds: list[Round], worker_count: int, run_end: float) -> None
     rows = [(name, str(len(times)), f"{sum(times):.1f} s") for name, times in durations.items()]
     rows.append(("results and output", "", f"{run_end - rounds[-1].end:.1f} s"))
     print_table(("Part", "Rounds", "Time"), rows)
+    if stalls := sorted(durations.get("recovery or move", []), reverse=True):
+        print(f"\nThe longest recoveries or moves: {', '.join(map(format_time, stalls[:5]))}.")
 
 
 def print_phases(rounds: list[Round], traces: dict[str, Trace], run_end: float) -> None:

@@ -561,7 +561,6 @@ void OwnerLoop::apply_directive(const TakeCheckpoint& directive) {
 }
 
 std::optional<RoundData> OwnerLoop::exchange_data(RoundData data) {
-  const TimingSpan span("exchange");
   RoundData own_data{data.summary, {}};
   // Only a catch-up and halves have such parcels, and they send none ahead.
   std::ranges::copy_if(
