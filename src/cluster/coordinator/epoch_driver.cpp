@@ -467,7 +467,7 @@ void EpochDriver::measure_speeds() {
   for (std::uint32_t rank = 0; rank < speeds.size(); ++rank) {
     // Contention comes in bursts, so one good epoch does not outweigh a bad one.
     std::optional<double>& speed = get_owner_worker(rank).measured_speed;
-    speed = std::min(speeds[rank], std::midpoint(speeds[rank], speed.value_or(speeds[rank])));
+    speed = std::min(speeds[rank], std::midpoint(speeds[rank], speed.value_or(1.0)));
   }
   for (const PlanMember& member : plan_.members) {
     WorkerRecord& worker = membership_.get_worker(member.id);
@@ -499,9 +499,14 @@ bool EpochDriver::rebalance_leaves(double checkpoint_seconds, Clock::time_point 
   }
   const double ratio = planner_.estimate_round_ratio(plan_, *plan);
   const double lost_seconds = (1.0 - ratio) * get_owner_worker(0).progress.elapsed_seconds;
-  const double threshold = plan_.logs_leaves ? kLoggedRebalanceThreshold : kRebalanceThreshold;
+  // The leaves of an owner whose log has overflowed would roll back.
+  const bool has_logs =
+      plan_.logs_leaves && std::ranges::all_of(plan_.leaf_owners, [this](std::uint32_t rank) {
+        return get_owner_worker(rank).progress.first_logged_round <= plan_.replay_point.round;
+      });
+  const double threshold = has_logs ? kLoggedRebalanceThreshold : kRebalanceThreshold;
   if (ratio > (is_backing_off ? kUrgentRebalanceThreshold : threshold) ||
-      (!plan_.logs_leaves && lost_seconds < kMoveCostInCheckpoints * checkpoint_seconds)) {
+      (!has_logs && lost_seconds < kMoveCostInCheckpoints * checkpoint_seconds)) {
     return false;
   }
   log_event(fmt::format("changing roles: a round should need {:.0f}% of the time", 100 * ratio));

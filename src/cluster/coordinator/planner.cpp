@@ -553,22 +553,28 @@ std::vector<double> Planner::measure_owner_speeds(const Plan& plan) const {
   const std::vector<WorkerCapacity> capacities = compute_capacities(workers);
   const std::vector<double> expected_times =
       estimate_worker_times(demand_.leaves, capacities, plan.leaf_owners);
-  std::vector<double> slowdowns;
+  std::vector<double> expected_speeds;
+  std::vector<double> mean_speeds;
+  std::vector<double> speeds;
   for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
     const WorkerProgress progress = workers[rank]->get_recent_progress();
     if (progress.round_count == 0) {
       return {};
     }
-    // An owner delays the others in its slow rounds.
     const BusyTime time = measure_busy_time(progress);
-    slowdowns.push_back((time.mean + time.deviation) / expected_times[rank]);
+    const double load = capacities[rank].thread_speed * expected_times[rank];
+    expected_speeds.push_back(capacities[rank].thread_speed);
+    mean_speeds.push_back(load / time.mean);
+    speeds.push_back(load / (time.mean + time.deviation));
   }
-  const double median_slowdown = compute_median(slowdowns);
-  std::vector<double> speeds;
-  speeds.reserve(slowdowns.size());
+  const double median_expected_speed = compute_median(expected_speeds);
+  const double mean_scale = median_expected_speed / compute_median(mean_speeds);
+  const double scale = median_expected_speed / compute_median(speeds);
+  // An owner delays the others in its slow rounds, but a steady one has no more throughput for
+  // that.
   for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
-    speeds.push_back(std::clamp(capacities[rank].thread_speed * median_slowdown / slowdowns[rank],
-                                kMinMeasuredSpeed, kMaxMeasuredSpeed));
+    speeds[rank] = std::clamp(std::min(speeds[rank] * scale, mean_speeds[rank] * mean_scale),
+                              kMinMeasuredSpeed, kMaxMeasuredSpeed);
   }
   return speeds;
 }

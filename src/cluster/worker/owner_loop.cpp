@@ -171,6 +171,7 @@ void OwnerLoop::keep_leaves(std::uint64_t next_round, bool are_finished) {
 
 void OwnerLoop::start_log_interval() {
   if (plan_.logs_leaves) {
+    log_interval_round_ = progress_.round;
     state_.log.start_interval(progress_.round);
     for (const std::uint32_t leaf : leaves_) {
       state_.log.add_status(leaf, progress_.round, partition_->get_leaf_status(leaf));
@@ -183,6 +184,9 @@ void OwnerLoop::limit_log() {
     return;
   }
   state_.log.drop_rounds_before(context_.first_needed_round);
+  if (plan_.logs_leaves && state_.log.get_size() > context_.replica.buffer_size) {
+    state_.log.drop_rounds_before(log_interval_round_);  // That checkpoint may soon be complete.
+  }
   if (!plan_.logs_leaves || state_.log.get_size() > context_.replica.buffer_size) {
     state_.log.drop_all_rounds();
   }
@@ -229,7 +233,9 @@ engine::RoundStatus OwnerLoop::run_leaves(const engine::RoundCommand& command) {
                    leaves_.size(), context_.thread_count, status.packets.sent,
                    static_cast<std::uint64_t>(packing_seconds * 1e6), progress_.packed_size});
   progress_.packing_seconds += packing_seconds;
-  const double busy_seconds = runs_halves ? usage.busy_seconds : get_seconds_since(start_time);
+  // The first is a pipeline's work, which may have started earlier, and the second its slowest
+  // leaf.
+  const double busy_seconds = std::max(usage.busy_seconds, get_seconds_since(start_time));
   progress_.compute_seconds += busy_seconds - packing_seconds;
   if (command.kind == engine::RoundKind::kRunWindow) {
     const double change = busy_seconds - last_busy_seconds_.value_or(busy_seconds);

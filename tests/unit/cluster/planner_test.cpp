@@ -205,6 +205,18 @@ TEST_F(PlannerTest, AnOwnerWithStallsInItsRecentRoundsLosesItsLeaf) {
   EXPECT_NEAR(planner.estimate_round_ratio(first_plan, plan), 100 / 0.85 / 140, 0.005);
 }
 
+TEST_F(PlannerTest, ASteadyOwnerAmongStallingOnesIsNotFasterThanItsMeanTime) {
+  for (std::uint64_t id = 1; id <= 4; ++id) {
+    add_worker(id);
+  }
+  const Plan plan = make_plan();
+  for (std::uint64_t id = 1; id <= 4; ++id) {
+    membership.get_worker(id).progress = {
+        .round_count = 100, .compute_seconds = 10.0, .busy_variance_sum = id == 2 ? 0.0 : 1.0};
+  }
+  EXPECT_THAT(planner.measure_owner_speeds(plan), ::testing::Each(::testing::DoubleEq(1.0)));
+}
+
 TEST_F(PlannerTest, AReplayWithoutWaitsDoesNotMakeItsOwnerLookBusy) {
   for (std::uint64_t id = 1; id <= 5; ++id) {
     add_worker(id);
