@@ -49,3 +49,31 @@ The threads have no barrier, so 17 leaves take 17/16 of the time of 16 instead o
 ## Measurements
 
 Four workers of one thread with 1,024 hosts used 5% more CPU time in halves. With batches as small as the full size's it is about 10%, in the ports' sorts and the decoder.
+
+On 32 machines of 8 cores, whose worst had 30 to 69% steal time, the gain was far below the model's:
+
+| Comparison | Whole windows | Halves |
+| --- | --: | --: |
+| Fixed modes for 25 s each, alternately; ms a round | 64, 75 | 70, 115 |
+| The 12 rounds on either side of each of 38 switches in one default run, median ratio | 1 | 0.92 |
+| The whole job, on different clusters | 105 s | 108 s |
+
+The hosts' drift decides the first and the last row; in the run of 115 ms one machine had 69% steal time. The second row is paired, but the selection favours the halves. They ran in 1,270 of 1,603 rounds, and cost 9 to 14% of CPU time and 13% of bytes.
+The digest and writes.csv were one process's.
+
+The model had two things wrong. A bad machine is slow for seconds, and slack hides only stalls. And its messages stall too: from the last owner's end to the median owner's start took 7 ms behind a quiet machine and 11 to 15 behind a bad one.
+In 245 pipelined rounds of 47 ms, with a mean owner busy for 20, the last owner was:
+
+| Machine | Rounds | Why |
+| --- | --: | --- |
+| The one with 28 leaves | 71 | Its threads were busy for 33 ms. The planner took a steady machine for 1.6 times as fast |
+| Two with 8 leaves | 84 | Busy for 19 ms on average, but their slowest leaf took 33 |
+
+Both were the planner's mistakes. In four traces no machine had more than 1.35 times the median throughput, and only 50 to 90% of such a lead lasted for the next 300 rounds, against 65 to 95% of a deficit. A speed is now at most
+what the mean time gives, and the first measurement of a lead counts half, like the later ones. A pipelined owner's time is at least that of its slowest leaf, so a stalling machine loses all its leaves instead of half. Neither change was measured alone.
+
+## What stands in the way
+
+- The leaves' CPU time alone is 21 s on 256 cores, and 27 s with the codec. Checkpoints, start-up and output add 14 s. That is 41 s without any wait, above the target of 35.
+- A leaf changes its owner only at a checkpoint, every 8 to 12 s and for a stall of 1.5 s, while among 32 machines another turns bad every few seconds. Only a second copy of every leaf would hide that, at twice the CPU time.
+- The codec is 12% of the CPU time in a flat profile, and the model gives 4 to 8% for halving it. It was left alone.
