@@ -56,7 +56,9 @@ class Pool {
   const Value& operator[](std::uint32_t index) const { return values_[index]; }
 
   // `index` may be get_slot_count().
-  void prefetch_value(std::uint32_t index) const { prefetch_line(values_.data() + index); }
+  void prefetch_value(std::uint32_t index) const {
+    prefetch_line<CacheLevel::kL2>(values_.data() + index);
+  }
   void prefetch_free_list() const { prefetch_line(free_indices_.data() + free_indices_.size()); }
   // The slots of the next `count` allocations.
   void prefetch_free_values(std::size_t count) const {

@@ -106,8 +106,8 @@ class FlatMap {
   // The first three slots of the probe sequence of `key`.
   void prefetch_slots(std::uint32_t key) const {
     const Slot* slot = slots_.data() + get_home_slot(key, slots_.size());
-    prefetch_line(slot);
-    prefetch_ahead(slot, 2 * sizeof(Slot));
+    prefetch_line<CacheLevel::kL2>(slot);
+    prefetch_ahead<CacheLevel::kL2>(slot, 2 * sizeof(Slot));
   }
 
   // Reads the slots. If `key` is absent, loads the value that an insertion would take.

@@ -17,23 +17,29 @@ namespace spray {
 
 inline constexpr std::size_t kCacheLineSize = 64;
 
+// The values are the locality argument of __builtin_prefetch. L2 suits scattered state that is used
+// microseconds later: on Intel's processors it can have more misses open than L1.
+enum class CacheLevel : std::uint8_t { kL2 = 2, kL1 = 3 };
+
 // GCC takes a function whose only effect is __builtin_prefetch for pure, and deletes calls to it.
+template <CacheLevel kLevel = CacheLevel::kL1>
 [[gnu::always_inline]] inline void prefetch_line(const void* address) {
-  __builtin_prefetch(address);
+  __builtin_prefetch(address, 0, static_cast<int>(kLevel));
   asm volatile("");
 }
 
 // For a sequential pass, which the hardware prefetcher abandons at each page boundary.
+template <CacheLevel kLevel = CacheLevel::kL1>
 [[gnu::always_inline]] inline void prefetch_ahead(const void* address,
                                                   std::size_t distance = 2048) {
-  prefetch_line(
+  prefetch_line<kLevel>(
       reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(address) + distance));
 }
 
 [[gnu::always_inline]] inline void prefetch_bytes(const void* address, std::size_t size) {
   const auto begin = reinterpret_cast<std::uintptr_t>(address);
   for (std::uintptr_t line = begin & -kCacheLineSize; line < begin + size; line += kCacheLineSize) {
-    prefetch_line(reinterpret_cast<const void*>(line));
+    prefetch_line<CacheLevel::kL2>(reinterpret_cast<const void*>(line));
   }
 }
 
@@ -42,10 +48,10 @@ template <typename Object>
 [[gnu::always_inline]] inline void prefetch_object(const Object& object) {
   const auto* bytes = reinterpret_cast<const char*>(&object);
   for (std::size_t offset = 0; offset < sizeof(Object); offset += kCacheLineSize) {
-    prefetch_line(bytes + offset);
+    prefetch_line<CacheLevel::kL2>(bytes + offset);
   }
   if constexpr (alignof(Object) < kCacheLineSize) {
-    prefetch_line(bytes + sizeof(Object) - 1);
+    prefetch_line<CacheLevel::kL2>(bytes + sizeof(Object) - 1);
   }
 }
 
@@ -96,7 +102,7 @@ class LineCursor {
 
   [[gnu::always_inline]] void load_next_line() {
     address_ += kCacheLineSize;
-    prefetch_line(reinterpret_cast<const void*>(std::min(address_, end_)));
+    prefetch_line<CacheLevel::kL2>(reinterpret_cast<const void*>(std::min(address_, end_)));
   }
 
  private:

@@ -28,7 +28,7 @@ void NicPrefetcher::list_stripes(const NicTask& task, const fabric::StripeTable&
   for (const fabric::Packet* packet : first_members_) {
     const std::uint32_t stripe = packet->stripe;
     const std::size_t is_control = packet->flags / fabric::PacketFlags::kControl % 2;
-    prefetch_line(&stripes.get_stripe(stripe));
+    prefetch_line<CacheLevel::kL2>(&stripes.get_stripe(stripe));
     *data = stripe;
     *control = stripe;
     data += 1 - is_control;

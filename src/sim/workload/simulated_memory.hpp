@@ -100,7 +100,7 @@ class SimulatedMemory {
   void prefetch_buffer(std::uint64_t address) const {
     const std::uint64_t index = address >> kOffsetBits;
     if (index < halves_.size()) {
-      prefetch_line(&halves_[index]);
+      prefetch_line<CacheLevel::kL2>(&halves_[index]);
     }
   }
 
