@@ -48,7 +48,8 @@ class Endpoint {
   [[nodiscard]] std::optional<Placement> handle_packet(const PacketHeader& header, Member member,
                                                        Picoseconds now);
 
-  // Call after handle_packet if is_decoder_input(). Otherwise only retransmissions repair losses.
+  // Call after handle_packet or try_place_member if is_decoder_input(). Otherwise only
+  // retransmissions repair losses.
   void decode_parity(const PacketHeader& header, Member member, BlockPayload payload,
                      Picoseconds now, const RepairHandler& handle_repair) {
     receiver_.decode_parity(nic_, health_, header, member, payload, now, handle_repair);

@@ -22,7 +22,7 @@ namespace spray::transport {
 enum class PlainResult : std::uint8_t {
   kRefused,    // Nothing has changed.
   kPlaced,     // No deadline has changed.
-  kCompleted,  // Placed, as the last member of its stripe.
+  kCompleted,  // Placed, and a deadline may have changed, as after a stripe's last member.
 };
 
 // A data stripe whose connection, region and bounds the receiver has checked.
@@ -262,9 +262,8 @@ class Receiver {
                                                                PlainStripe& stripe) {
   const DataFields& data = header.data;
   const Region* region = find_region(data.key);
-  if (region == nullptr || !region->contains_write(data) || has_rejections_ ||
-      data.parity_row_count != 0 || region->lifetime == RegionLifetime::kUntilRevoked)
-      [[unlikely]] {
+  if (region == nullptr || !region->contains_write(data) || has_rejections_ || is_parity(header) ||
+      region->lifetime == RegionLifetime::kUntilRevoked) [[unlikely]] {
     return false;
   }
   PendingAck* const ack = open_ack(nic, health, header, plane, now, stripe.ack_number);

@@ -170,9 +170,9 @@ inline Picoseconds NicStage::get_wake_time(const nic::SimulatedNic& nic,
                                                           std::uint32_t index,
                                                           const CheckedStripeCache::Entry& entry,
                                                           const Packet& packet, Picoseconds now) {
-  const transport::PacketHeader& header = links_->get_header(packet);
-  const transport::PlainResult result = nic.try_place_member(
-      entry.stripe, header, fabric::get_member(entry.stripe.planes, packet), now);
+  const transport::PlainResult result =
+      nic.try_place_member(entry.stripe, links_->stripes.get_stripe(packet.stripe),
+                           fabric::get_member(entry.stripe.planes, packet), now);
   if (result == transport::PlainResult::kRefused) [[unlikely]] {
     deliver_packet(nic, index, packet, now);
   }

@@ -39,6 +39,7 @@ struct CheckedStripe {
   PlaneMask planes;
   std::uint8_t recorded_marks;  // See EvidenceCollector::get_recorded_marks.
   bool may_repair_loss;
+  bool is_in_parity_block;
 };
 
 // One NIC and its share of a host: a transport endpoint, the application that posts the planned
@@ -103,12 +104,14 @@ class BasicSimulatedNic {
                .planes = stripe.header.plane_mask,
                .recorded_marks = static_cast<std::uint8_t>(
                    recorder_->get_evidence_collector().get_recorded_marks(stripe.header)),
-               .may_repair_loss = recorder_->may_repair_loss(index_, stripe.header)};
+               .may_repair_loss = recorder_->may_repair_loss(index_, stripe.header),
+               .is_in_parity_block = transport::is_in_parity_block(stripe.header)};
     return true;
   }
   [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
-      const CheckedStripe& checked, const transport::PacketHeader& header, transport::Member member,
+      const CheckedStripe& checked, const transport::Stripe& stripe, transport::Member member,
       Picoseconds now) {
+    const transport::PacketHeader& header = stripe.header;
     const transport::PlainResult result =
         endpoint_.try_place_member(checked.ack_number, member, now);
     if (result == transport::PlainResult::kRefused) [[unlikely]] {
@@ -122,6 +125,10 @@ class BasicSimulatedNic {
                              now);
     recorder_->record_placement(index_, header, member.index, get_mtu(), now,
                                 checked.may_repair_loss);
+    if (checked.is_in_parity_block) [[unlikely]] {
+      decode_plain_member(stripe, member, now);
+      return transport::PlainResult::kCompleted;
+    }
     return result;
   }
 
@@ -467,6 +474,16 @@ class BasicSimulatedNic {
             const workload::Payload& content) {
           place_payload(repaired, {0, member.plane, member.marks}, placement, content, now);
         });
+  }
+
+  [[gnu::noinline]] void decode_plain_member(const transport::Stripe& stripe,
+                                             transport::Member member, Picoseconds now) {
+    decode_parity(stripe.header, member,
+                  {.source_address = get_member_address(stripe, member.index),
+                   .bytes = {},
+                   .is_corrupt = false},
+                  now);
+    drain_completions(now);
   }
 
   // The host is paused or crashed.

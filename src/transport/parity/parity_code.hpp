@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
-#include <cstring>
 #include <span>
 
 #include "transport/packet.hpp"
@@ -36,22 +35,7 @@ inline RowMask get_parity_column(std::uint32_t later_count) {
 }
 
 // Requires `input` to be no longer than `output`. A short payload counts as padded with zeros.
-inline void add_payload(std::span<std::byte> output, std::span<const std::byte> input) {
-  // A synthetic payload is one word, which is too short for a vectorized loop over bytes.
-  constexpr std::size_t kWordSize = sizeof(std::uint64_t);
-  std::size_t offset = 0;
-  for (; offset + kWordSize <= input.size(); offset += kWordSize) {
-    std::uint64_t word = 0;
-    std::uint64_t sum = 0;
-    std::memcpy(&word, &input[offset], kWordSize);
-    std::memcpy(&sum, &output[offset], kWordSize);
-    sum ^= word;
-    std::memcpy(&output[offset], &sum, kWordSize);
-  }
-  for (; offset < input.size(); ++offset) {
-    output[offset] ^= input[offset];
-  }
-}
+void add_payload(std::span<std::byte> output, std::span<const std::byte> input);
 
 // Calls `visit` with the offset in the block and the size of each payload in member `member_index`
 // of the parity stripe `header`.

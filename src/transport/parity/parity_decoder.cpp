@@ -1,6 +1,30 @@
 #include "transport/parity/parity_decoder.hpp"
 
+#include <cstring>
+
 namespace spray::transport {
+namespace {
+
+// Adds `payload` to the `rows` of `accumulators`.
+void add_to_rows(std::span<std::byte> accumulators, std::uint32_t rows, BlockPayload payload) {
+  std::uint64_t word = 0;
+  if (payload.row_size != sizeof(word) || payload.bytes.size() != sizeof(word)) {
+    visit_planes(rows, [&](std::uint32_t row) {
+      add_payload(accumulators.subspan(std::size_t{row} * payload.row_size), payload.bytes);
+    });
+    return;
+  }
+  // A synthetic payload is one word. A branch on each packet's rows would cost more than the XOR.
+  std::memcpy(&word, payload.bytes.data(), sizeof(word));
+  for (std::size_t offset = 0; offset < accumulators.size(); offset += sizeof(word), rows >>= 1) {
+    std::uint64_t sum = 0;
+    std::memcpy(&sum, &accumulators[offset], sizeof(sum));
+    sum ^= word * (rows & 1);
+    std::memcpy(&accumulators[offset], &sum, sizeof(sum));
+  }
+}
+
+}  // namespace
 
 bool ParityDecoder::add_packet(const Profile& profile, const SequenceTracker& tracker,
                                const SequenceSet& placed, const PacketHeader& header,
@@ -30,10 +54,7 @@ bool ParityDecoder::add_packet(const Profile& profile, const SequenceTracker& tr
            make_member_mask(header.data.parity_row_count);
     ++block.added_count;
   }
-  for (; rows != 0; rows &= rows - 1) {
-    add_payload(std::span(block.accumulators).subspan(find_lowest_bit(rows) * payload.row_size),
-                payload.bytes);
-  }
+  add_to_rows(block.accumulators, rows, payload);
   if (block.arrived_rows == 0 ||
       block.packet_count - block.added_count > count_bits(block.arrived_rows) ||
       std::cmp_greater(compute_distance(placed.cumulative, end_sequence),
@@ -49,22 +70,24 @@ bool ParityDecoder::add_packet(const Profile& profile, const SequenceTracker& tr
 ParityDecoder::Block& ParityDecoder::open_block(const PacketHeader& header,
                                                 std::uint32_t end_sequence, std::uint32_t row_count,
                                                 std::uint32_t row_size) {
-  auto block = std::ranges::find_if(blocks_, [&](const Block& other) {
-    return other.end_sequence == end_sequence && other.source == header.source &&
+  // Newest first: a block whose rows were never sent stays until it is evicted.
+  const auto found = std::find_if(blocks_.rbegin(), blocks_.rend(), [&](const Block& other) {
+    return other.source == header.source && other.end_sequence == end_sequence &&
            other.incarnation == header.incarnation;
   });
-  if (block != blocks_.end() && block->row_count >= row_count) [[likely]] {
-    return *block;
+  if (found != blocks_.rend() && found->row_count >= row_count) [[likely]] {
+    return *found;
   }
   Block opened = {header.source, header.incarnation, end_sequence, 0, 0, 0, 0, {}};
-  if (block != blocks_.end()) {
-    opened = std::move(*block);
-    blocks_.erase(block);
+  if (found != blocks_.rend()) {
+    opened = std::move(*found);
+    blocks_.erase(std::prev(found.base()));
   }
   opened.row_count = static_cast<std::uint8_t>(row_count);
   opened.accumulators.resize(std::size_t{row_count} * row_size);
-  for (block = blocks_.end();
-       block != blocks_.begin() && (row_count += block[-1].row_count) <= kParityAccumulatorCount;) {
+  auto block = blocks_.end();
+  while (block != blocks_.begin() &&
+         (row_count += block[-1].row_count) <= kParityAccumulatorCount) {
     --block;
   }
   blocks_.erase(blocks_.begin(), block);
