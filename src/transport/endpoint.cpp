@@ -125,9 +125,13 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   while (!has_stripe && !nic_.control_packets.is_empty()) {
     stripe = {nic_.control_packets[0], 0};
     nic_.control_packets.pop_front();
-    stripe.header.plane_mask = control_limiter_.admit_packet(nic_, stripe.header, now);
-    if (stripe.header.plane_mask == 0) [[unlikely]] {
+    const PlaneMask planes = control_limiter_.admit_packet(nic_, stripe.header, now);
+    if (planes == 0) [[unlikely]] {
       continue;
+    }
+    // A store into the header would stall the driver's copy of it.
+    if (planes != stripe.header.plane_mask) [[unlikely]] {
+      stripe.header.plane_mask = planes;
     }
     if (profile.is_fabric()) {
       report_congestion(stripe.header, now);

@@ -141,7 +141,7 @@ class Sender {
   struct SendPlan {
     std::uint32_t connection_index;
     SentStripe* lost_stripe;  // Null for new data.
-    Route route;
+    const Route* route;
     std::uint32_t max_count;  // Of the packets of a stripe.
     TurnSize turn_size;
   };
@@ -280,12 +280,12 @@ class Sender {
   [[gnu::noinline]] float compute_start_divisor(std::uint32_t connection_index,
                                                 Picoseconds now) const;
   void record_transmission(const NicContext& nic, std::uint32_t connection_index,
-                           PacketHeader& header, const Route& route, std::uint32_t new_stripe_count,
-                           const SendOpportunity& opportunity);
+                           PacketHeader& header, float wire_size, const Route& route,
+                           std::uint32_t new_stripe_count, const SendOpportunity& opportunity);
 
-  std::uint32_t emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe);
-  void format_stripe(NicContext& nic, const SentStripe& sent, std::uint32_t stripe_id,
-                     Stripe& stripe);
+  std::uint32_t record_stripe(NicContext& nic, SentStripe& sent);
+  float format_stripe(NicContext& nic, const SentStripe& sent, std::uint32_t stripe_id,
+                      Stripe& stripe);
 
   // sender_parity.cpp
   [[nodiscard]] float get_tail_duration(const SendConnection& connection) const;

@@ -3,12 +3,6 @@
 namespace spray::transport {
 namespace {
 
-float compute_wire_size(const PacketHeader& header, std::uint32_t mtu) {
-  const std::uint32_t packet_count = count_bits(header.plane_mask);
-  return static_cast<float>(packet_count * (mtu + kHeaderSize) - mtu +
-                            get_payload_size(header, packet_count - 1, mtu));
-}
-
 // The consecutive packets that `connection` can send next. `lost_stripe` is null for new data.
 std::uint32_t count_next_packets(const SendConnection& connection, const WritePool& writes,
                                  const SentStripe* lost_stripe, std::uint32_t sequence_range) {
@@ -82,9 +76,10 @@ Picoseconds Sender::begin_port_wait(const NicContext& nic, SendConnection& conne
 
 bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds now, Stripe& stripe) {
   const Profile& profile = *nic.profile;
-  if (const auto end_time = detector_.visit(
-          [&](const auto& detector) { return detector.find_pause_end(now); })) [[unlikely]] {
-    next_send_time_ = *end_time;
+  if (const Picoseconds end_time =
+          detector_.visit([&](const auto& detector) { return detector.find_pause_end(now); });
+      end_time > now) [[unlikely]] {
+    next_send_time_ = end_time;
     return false;
   }
   if (detour_planes_ != 0 && poll_detour(nic, health, now, stripe)) [[unlikely]] {
@@ -340,7 +335,7 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
       !lend_unreaching_ports(profile, connection, peer_planes != opportunity.usable_planes)) {
     idle_unreaching_ports(nic, peer_planes, opportunity);
   }
-  return send_stripes(nic, {connection_index, lost_stripe, route, max_count, turn_size},
+  return send_stripes(nic, {connection_index, lost_stripe, &route, max_count, turn_size},
                       opportunity, stripe);
 }
 
@@ -348,7 +343,8 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
 Sender::Turn Sender::send_stripes(NicContext& nic, const SendPlan& plan,
                                   const SendOpportunity& opportunity, Stripe& stripe) {
   const Profile& profile = *nic.profile;
-  const auto& [connection_index, lost_stripe, route, max_count, turn_size] = plan;
+  const auto& [connection_index, lost_stripe, planned_route, max_count, turn_size] = plan;
+  const Route& route = *planned_route;
   SendConnection& connection = connections_[connection_index];
   SentStripe sent;
   sent.send_time = opportunity.now;
@@ -391,8 +387,10 @@ Sender::Turn Sender::send_stripes(NicContext& nic, const SendPlan& plan,
     recovery_.take_lost_packets(nic, connection, *lost_stripe, sent);
   }
   sent.outstanding = make_member_mask(packet_count);
-  add_train_stripes(nic, emit_stripe(nic, sent, stripe), stripe_count, opportunity);
-  record_transmission(nic, connection_index, stripe.header, route,
+  const std::uint32_t stripe_id = record_stripe(nic, sent);
+  const float wire_size = format_stripe(nic, sent, stripe_id, stripe);
+  add_train_stripes(nic, stripe_id, stripe_count, opportunity);
+  record_transmission(nic, connection_index, stripe.header, wire_size, route,
                       lost_stripe == nullptr ? stripe_count : 0, opportunity);
   if (stripe_count > 1) {
     train_.start_train(stripe);
@@ -663,13 +661,12 @@ void Sender::take_new_packets(NicContext& nic, SentStripe& sent, std::uint32_t p
 // Accounts for the stripe `header`, and adds to it what the receiver needs for its grants. It
 // begins `new_stripe_count` equal stripes of new data, or is a retransmission if that is 0.
 void Sender::record_transmission(const NicContext& nic, std::uint32_t connection_index,
-                                 PacketHeader& header, const Route& route,
+                                 PacketHeader& header, float wire_size, const Route& route,
                                  std::uint32_t new_stripe_count,
                                  const SendOpportunity& opportunity) {
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
-  float wire_size = compute_wire_size(header, profile.config.mtu) *
-                    static_cast<float>(std::max(new_stripe_count, 1U));
+  wire_size *= static_cast<float>(std::max(new_stripe_count, 1U));
   if (!connection.writes.has_unsent_packets()) {
     clear_backlog(connection_index);
   } else if (new_stripe_count != 0) {
@@ -760,19 +757,19 @@ Picoseconds Sender::estimate_slack(const Profile& profile, std::uint32_t connect
       std::min(packet_count / packet_rate, convert_to_float(profile.config.timeout)));
 }
 
-// Returns the id of its record.
-std::uint32_t Sender::emit_stripe(NicContext& nic, const SentStripe& sent, Stripe& stripe) {
+// Returns the id of the record of `sent`, and sets its generation.
+std::uint32_t Sender::record_stripe(NicContext& nic, SentStripe& sent) {
   SendConnection& connection = connections_[sent.connection_index];
   const std::uint32_t stripe_id = recovery_.add_stripe(connection, sent);
   paths_.visit(
       [&](auto& policy) { return policy.record_stripe(nic, connection, stripe_id, sent); });
-  format_stripe(nic, recovery_.get_stripes()[stripe_id], stripe_id, stripe);
+  sent.generation = recovery_.get_stripes()[stripe_id].generation;
   return stripe_id;
 }
 
-// Fills `stripe`, and occupies its ports.
-void Sender::format_stripe(NicContext& nic, const SentStripe& sent, std::uint32_t stripe_id,
-                           Stripe& stripe) {
+// Fills `stripe`, occupies its ports, and returns its wire size.
+float Sender::format_stripe(NicContext& nic, const SentStripe& sent, std::uint32_t stripe_id,
+                            Stripe& stripe) {
   const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[sent.connection_index];
   const QueuedWrite& write = writes_[sent.write_index];
@@ -802,12 +799,17 @@ void Sender::format_stripe(NicContext& nic, const SentStripe& sent, std::uint32_
               compute_distance(connection.writes.get_acknowledged_sequence(), sent.sequence), 0)),
           .stripe_id = static_cast<std::uint16_t>(stripe_id)}};
 
-  const std::uint32_t last_size =
-      get_payload_size(stripe.header, count_bits(sent.planes) - 1, profile.config.mtu);
+  // Not from the header: a load of its bit fields would wait until their stores have retired.
+  const std::uint32_t full_count = count_bits(sent.planes) - 1;
+  const auto last_size = static_cast<std::uint32_t>(std::min<std::uint64_t>(
+      profile.config.mtu,
+      write.size - (std::uint64_t{packet_index} + full_count) * profile.config.mtu));
   const PlaneMask short_plane = last_size == profile.config.mtu ? 0 : std::bit_floor(sent.planes);
   nic.ports.occupy_ports(sent.planes ^ short_plane, sent.send_time, profile.packet_time);
   nic.ports.occupy_ports(short_plane, sent.send_time,
                          profile.link_rate.compute_serialization_delay(last_size + kHeaderSize));
+  return static_cast<float>(full_count * (profile.config.mtu + kHeaderSize) + last_size +
+                            kHeaderSize);
 }
 
 }  // namespace spray::transport

@@ -224,10 +224,12 @@ inline Picoseconds NicPortGroup::fetch_stripe(const SendRequest& request,
   const bool is_hashed = network.has_entropy_labels && !stripe.is_local;
   Picoseconds* const idle_times = get_idle_times(request.nic_index);
   const CableDelay* const cable_delays = get_cable_delays(request.nic_index);
-  Packet prototype = stripe.prototype;
-  prototype.flags = is_control ? PacketFlags::kControl : PacketFlags::kFullSize;
-  prototype.port = is_hashed ? 0 : prototype.port;
-  std::uint64_t fields = std::bit_cast<PacketWords>(prototype).fields;
+  const std::uint64_t flags = is_control ? PacketFlags::kControl : PacketFlags::kFullSize;
+  const std::uint64_t common_port = is_hashed ? 0 : stripe.prototype.port;
+  std::uint64_t fields = std::uint64_t{stripe.prototype.stripe}
+                             << get_field_shift(offsetof(Packet, stripe)) |
+                         flags << get_field_shift(offsetof(Packet, flags)) |
+                         common_port << get_field_shift(offsetof(Packet, port));
   asm("" : "+r"(fields));  // GCC would assemble them again for each member.
   const auto send_member = [&](std::uint32_t plane, auto select_port) {
     const Picoseconds end_time = select_max_time(ready_time, idle_times[plane]) + duration;

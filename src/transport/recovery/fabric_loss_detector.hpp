@@ -38,8 +38,8 @@ class FabricLossDetector {
   void request_pause(const LossRecovery& recovery, const Profile& profile, Picoseconds now) {
     data_pause_.request_pause(profile, recovery.get_rtt().get_loss_timeout(profile), now);
   }
-  [[nodiscard]] std::optional<Picoseconds> find_pause_end(Picoseconds now) const {
-    return data_pause_.is_active(now) ? std::optional(data_pause_.get_end_time()) : std::nullopt;
+  [[nodiscard]] Picoseconds find_pause_end(Picoseconds now) const {
+    return data_pause_.is_active(now) ? data_pause_.get_end_time() : now;
   }
 
   [[nodiscard]] std::size_t get_memory_size() const { return prober_.get_memory_size(); }

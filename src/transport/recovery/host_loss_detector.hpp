@@ -38,9 +38,7 @@ class HostLossDetector {
 
   static void request_pause(const LossRecovery& /*recovery*/, const Profile& /*profile*/,
                             Picoseconds /*now*/) {}
-  [[nodiscard]] static std::optional<Picoseconds> find_pause_end(Picoseconds /*now*/) {
-    return std::nullopt;
-  }
+  [[nodiscard]] static Picoseconds find_pause_end(Picoseconds now) { return now; }
 
   [[nodiscard]] std::size_t get_memory_size() const { return timers_.get_memory_size(); }
 

@@ -26,8 +26,8 @@ namespace spray::transport {
 //   void handle_peer_probe(context, header, plane);
 //   // A peer has evidence that data locks control packets out of a port.
 //   void request_pause(const LossRecovery&, profile, now);
-//   // The end of the current pause of all data, if there is one.
-//   std::optional<Picoseconds> find_pause_end(now) const;
+//   // The end of the current pause of all data, or `now` if there is none.
+//   Picoseconds find_pause_end(now) const;
 using LossDetector = PolicyVariant<FabricLossDetector, HostLossDetector>;
 
 }  // namespace spray::transport
