@@ -9,10 +9,20 @@
 #include "base/error.hpp"
 #include "base/machine.hpp"
 #include "base/memory_guard.hpp"
+#include "base/timing_trace.hpp"
 #include "sim/engine/partition.hpp"
 #include "sim/engine/step_controller.hpp"
 
 namespace spray::engine {
+namespace {
+
+RoundStatus run_timed_round(Partition& partition, const RoundCommand& command) {
+  TimingSpan span("local_round");
+  span.set_values({static_cast<std::uint64_t>(command.kind)});
+  return partition.run_round(command);
+}
+
+}  // namespace
 
 RunOutcome run_simulation(const Model& model, const RunOptions& options) {
   std::vector<std::uint32_t> leaves(model.topology.get_leaf_count());
@@ -35,7 +45,7 @@ RunOutcome run_simulation(const Model& model, const RunOptions& options) {
       memory_check_time =
           now + check_memory_reserve(get_available_memory_size(/*counts_swap=*/true));
     }
-    const RoundStatus status = partition.run_round(command);
+    const RoundStatus status = run_timed_round(partition, command);
     controller.handle_status(status);
     for (metrics::ResultChunk& chunk : partition.take_results()) {
       options.handle_result(std::move(chunk));

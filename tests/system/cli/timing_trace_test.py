@@ -27,6 +27,16 @@ class TimingTraceTest(CliTestCase):
         for text in ("on 2 workers of 2 threads", "Start-up", "Slowest 1%", "Results", "More work"):
             self.assertIn(text, table)
 
+    def test_the_table_of_one_process_has_every_phase(self) -> None:
+        self.trace_directory.mkdir()
+        self.run_spray("run", "job.toml", "--output=out", "--threads=2")
+        script = TABLE_SCRIPT.with_name("thread_table.py")
+        table = subprocess.check_output(
+            [sys.executable, "-B", script, *self.trace_directory.iterdir()], text=True, timeout=60
+        )
+        for text in ("Set-up", "Slowest 1%", "Results", "Waiting"):
+            self.assertIn(text, table)
+
     def test_a_missing_directory_is_refused(self) -> None:
         message = self.run_spray("run", "job.toml", "--output=out", expected_status=2)
         self.assertIn("SPRAY_TIMING_DIRECTORY: cannot create", message)
