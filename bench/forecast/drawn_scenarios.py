@@ -1,11 +1,14 @@
-"""Draws the small scenarios of the forecast's accuracy survey."""
+"""Draws the small scenarios of the forecast's accuracy survey. Seeds from 10^6 on have graphs."""
 
 import math
 import random
 from dataclasses import dataclass
+from pathlib import Path
 
 STEP_COUNT = 2000
 MTU = 4096
+FIRST_GRAPH_SEED = 10**6
+GRAPH_PATH = Path(__file__).resolve().parents[2] / "scenarios" / "pipeline.graph"
 
 
 @dataclass(frozen=True)
@@ -77,6 +80,22 @@ def draw_traffic(generator: random.Random, fabric: Fabric) -> str:
     )
 
 
+def draw_graph_traffic(generator: random.Random, fabric: Fabric) -> str:
+    """One block that runs as a graph."""
+    nic_count = fabric.host_count * fabric.nics_per_host
+    size = int(MTU * draw_log_uniform(generator, 4e3, 2e4) / nic_count)
+    hosts = f"0-{8 // fabric.nics_per_host - 1}"
+    keys = generator.choice(
+        [
+            f'pattern = "all-reduce"\nalgorithm = "tree"\nsize = {size // 2}',
+            f'pattern = "all-reduce"\nchannels = 2\nsize = {size // 2}',
+            f'pattern = "broadcast"\nsize = {size}',
+            f'pattern = "graph"\nfile = "{GRAPH_PATH}"\nhosts = "{hosts}"',
+        ]
+    )
+    return f'[[traffic]]\n{keys}\njitter = "{generator.choice([0, 5, 20])}us"\n'
+
+
 def draw_process(generator: random.Random, fabric: Fabric, period: float) -> str:
     """A process that is active in 2% to 60% of the steps, or one of outages shorter than a step's
     period. `period` is in seconds."""
@@ -122,6 +141,7 @@ def draw_scenario(seed: int) -> Scenario:
     processes = [
         draw_process(generator, fabric, period_ms / 1e3) for _ in range(generator.randint(2, 4))
     ]
+    draw_blocks = draw_traffic if seed < FIRST_GRAPH_SEED else draw_graph_traffic
     text = f"""seed = {seed}
 [fabric]
 hosts = {fabric.host_count}
@@ -137,5 +157,5 @@ steps = {STEP_COUNT}
 [output]
 writes = false
 bin = "1s"
-{draw_traffic(generator, fabric)}{"".join(processes)}"""
+{draw_blocks(generator, fabric)}{"".join(processes)}"""
     return Scenario(text, period_ms * 10**6, len(processes))

@@ -8,6 +8,7 @@
 #include <tuple>
 #include <utility>
 
+#include "analysis/metrics/graph_bounds.hpp"
 #include "base/error.hpp"
 #include "base/parallel.hpp"
 #include "transport/recovery/loss_recovery.hpp"
@@ -41,6 +42,17 @@ std::uint64_t estimate_memory_size(const StepLoads& step) {
   return size;
 }
 
+// Of the times of all graph nodes in one step's bounds.
+std::uint64_t estimate_graph_size(const Scenario& scenario, const workload::TrafficPlan& plan) {
+  std::uint64_t size = 0;
+  for (std::uint32_t index = 0; index < scenario.traffic.size(); ++index) {
+    if (const workload::GraphLayout* layout = plan.find_graph_layout(index)) {
+      size += metrics::estimate_graph_bounds_size(*layout, /*bounds_count=*/1);
+    }
+  }
+  return size;
+}
+
 void merge_adjacent_demands(std::vector<Demand>& demands, std::size_t group_size) {
   std::vector<Demand> groups((demands.size() + group_size - 1) / group_size);
   for (std::size_t index = 0; index < demands.size(); ++index) {
@@ -59,7 +71,7 @@ bool has_draws(const Scenario& scenario) {
 double bound_connection_size(const Scenario& scenario) {
   double size = 0.0;
   for (const TrafficBlock& block : scenario.traffic) {
-    if (block.pattern == TrafficPattern::kList || block.skew != 0.0) {
+    if (block.pattern == TrafficPattern::kList || block.has_graph() || block.skew != 0.0) {
       return HUGE_VAL;
     }
     size += static_cast<double>(block.max_size) *
@@ -92,13 +104,6 @@ Job::Job(StreamedScenario streamed, std::uint32_t thread_count)
     throw InputError("the scenario has no write, so no fault can cost time; add [[traffic]]");
   }
   for (const TrafficBlock& block : scenario.traffic) {
-    if (block.has_graph()) {
-      throw InputError(fmt::format(
-          "traffic block {} runs as a graph, and a forecast cannot predict which of its nodes a "
-          "fault delays. That excludes the patterns graph, broadcast and reduce, algorithm = "
-          "\"tree\", and channels above 1. Use spray run --control for their cost of faults",
-          &block - scenario.traffic.data()));
-    }
     if (block.step_interval != 1 && std::ranges::count(step_intervals_, block.step_interval) == 0) {
       step_intervals_.push_back(block.step_interval);
     }
@@ -110,7 +115,8 @@ Job::Job(StreamedScenario streamed, std::uint32_t thread_count)
   find_fault_types();
   drawn_step_count_ = count_drawn_steps();
   cached_loads_.resize(std::min(
-      drawn_step_count_, kMaxCacheSize / estimate_memory_size(get_pattern_loads(get_pattern(0)))));
+      drawn_step_count_, kMaxCacheSize / (estimate_memory_size(get_pattern_loads(get_pattern(0))) +
+                                          estimate_graph_size(scenario, plan_))));
   compute_drawn_loads(0, cached_loads_);
 }
 
@@ -143,7 +149,8 @@ std::uint64_t Job::count_drawn_steps() const {
       std::max(scenario.job.get_next_start({}, get_pattern_loads(get_pattern(1)).ideal_time),
                get_pattern_loads(get_pattern(1)).ideal_time + Picoseconds{1});
   const std::uint64_t step_count = get_duration() / min_period + 1;
-  const double write_count = static_cast<double>(plan_.get_write_count()) +
+  const std::uint64_t node_count = estimate_graph_size(scenario, plan_) / sizeof(Picoseconds);
+  const double write_count = static_cast<double>(plan_.get_write_count() + node_count) +
                              kWritesPerNic * scenario.fabric.get_nic_count();
   return has_draws(scenario) && write_count * static_cast<double>(step_count) <= kMaxDrawnWriteCount
              ? step_count

@@ -1,5 +1,6 @@
 """Runs of graph blocks: the order of nodes, jobs, failures, and equal results on workers."""
 
+import json
 import random
 import sys
 from pathlib import Path
@@ -141,11 +142,19 @@ class ExecutionTest(GraphTestCase):
             self.assertEqual(len(list(self.directory.glob(f"out/*/{name}"))), 1)
             self.assertFalse((self.directory / "out" / name).exists())
 
-    def test_a_forecast_is_refused(self) -> None:
+    def test_a_forecast_has_the_lost_time_of_a_full_run(self) -> None:
         self.write_file("a.graph", format_graph(4, "all-gather 1MiB slot 0"))
-        self.write_file("job.toml", FABRIC + format_job("a"))
-        arguments = ("forecast", "job.toml", "--duration=1h", "--output=out")
-        self.assertIn("block 0 runs as a graph", self.run_spray(*arguments, expected_status=2))
+        fault = "fault = [{ target = 'nic-link', kind = 'degrade', rate = '10Gbps', nic = 1, plane = 0 }]\n"
+        self.write_file("job.toml", fault + FABRIC + format_job("a"))
+        self.run_spray("run", "job.toml", "--set=job.steps=100", "--control", "--output=full")
+        steps = self.read_summary("full")["steps"]
+        expected_ns = sum(step["slowest_ns"] - step["control_slowest_ns"] for step in steps)
+        self.run_spray("forecast", "job.toml", "--duration=30s", "--samples=30", "--output=out")
+
+        lost_time = json.loads(self.read_file("out/forecast.json"))["lost_ns"]
+        self.assertLess(lost_time["low"], expected_ns)
+        self.assertGreater(lost_time["high"], expected_ns)
+        self.assertLess(lost_time["high"] - lost_time["low"], 2 * expected_ns)
 
 
 class JobTest(GraphTestCase):
