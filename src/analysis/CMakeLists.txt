@@ -4,9 +4,13 @@ if(SPRAY_PROFILE_OUTPUT)
   spray_optimize_for_build_time(spray_analysis)
 endif()
 
-# The inner loops of the suspects' search read only the caller's own vector, and ThreadSanitizer
-# would make them 20 times as slow. All code that shares data between threads is instrumented.
+# ThreadSanitizer makes the suspects' search 20 times as slow, and every run with faults 4 times.
+# So only tests/unit/suspects instruments it, in copies of its own.
 if(SPRAY_SANITIZERS STREQUAL thread)
-  set_source_files_properties(
-    suspects/interval_search.cpp PROPERTIES COMPILE_OPTIONS "-fno-sanitize=thread;-O2")
+  set(search_sources event_groups explainer interval_search likelihood model_search
+                     observation_table)
+  list(TRANSFORM search_sources REPLACE ".+" "${CMAKE_CURRENT_SOURCE_DIR}/suspects/\\0.cpp")
+  set_source_files_properties(${search_sources} PROPERTIES COMPILE_OPTIONS
+                                                           "-fno-sanitize=thread;-O2")
+  set_target_properties(spray_analysis PROPERTIES SPRAY_UNINSTRUMENTED_SOURCES "${search_sources}")
 endif()

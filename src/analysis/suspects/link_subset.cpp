@@ -175,7 +175,8 @@ std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
 }
 
 std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable& table,
-                                                          std::span<const Hypothesis> hypotheses) {
+                                                          std::span<const Hypothesis> hypotheses,
+                                                          bool is_outage) {
   const ComponentIndex& components = table.get_components();
   const Hypothesis& hypothesis = get_largest_hypothesis(hypotheses);
   const auto [component, signal, sides] = hypothesis.population;
@@ -223,8 +224,13 @@ std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable
   }
   const bool has_whole_nics =
       components.spans_planes(component) && components.is_endpoint(links.front());
-  // No subset loses most packets.
-  if ((score >= kMinUniformScores.at(has_whole_nics ? 0 : components.get_depth(site)) &&
+  // No subset loses most packets. The reports of an outage show that only roughly, so it then takes
+  // a clear difference between the links.
+  const double min_score =
+      is_outage && is_reported_signal(signal)
+          ? -kConfirmationMargin
+          : kMinUniformScores.at(has_whole_nics ? 0 : components.get_depth(site));
+  if ((score >= min_score &&
        !(components.is_endpoint(links.front()) && has_small_cover(table, hypothesis, links))) ||
       2 * event_total > packet_total) {
     return std::nullopt;

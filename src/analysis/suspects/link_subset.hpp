@@ -11,8 +11,10 @@ namespace spray::suspects {
 // Many lossy links of a switch or a plane can each have too few events to be selected. Compares the
 // random loss of `hypotheses`, which are those of one component, with loss on an unknown subset of
 // its links. Unless the evidence is against a subset, returns its likely members.
+// `is_outage`: the largest of `hypotheses` has lost much of the nominal traffic for a while.
 std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable& table,
-                                                          std::span<const Hypothesis> hypotheses);
+                                                          std::span<const Hypothesis> hypotheses,
+                                                          bool is_outage);
 
 struct CoveringLinks {
   std::vector<ComponentId> links;

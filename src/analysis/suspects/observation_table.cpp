@@ -340,6 +340,14 @@ double ObservationTable::estimate_nominal_count(const Population& population, Ev
          std::max(static_cast<double>(log_.stripes.size()), 1.0);
 }
 
+double ObservationTable::estimate_count_before(ComponentId id, Picoseconds time) const {
+  const auto stripe_count =
+      std::ranges::lower_bound(log_.stripes, time, {}, &LoggedStripe::time) - log_.stripes.begin();
+  return estimate_total({id, Signal::kReportedLost, kBothSides}) *
+         static_cast<double>(stripe_count) /
+         std::max(static_cast<double>(log_.stripes.size()), 1.0);
+}
+
 double ObservationTable::count_duplicates(ComponentId id) const {
   const auto entry = duplicate_counts_.find(id);
   return entry == duplicate_counts_.end() ? 0.0 : entry->second;

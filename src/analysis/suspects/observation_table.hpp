@@ -89,6 +89,8 @@ class ObservationTable {
   // The packets that the population would have had in the two round trips before the event, if no
   // sender had avoided it.
   [[nodiscard]] double estimate_nominal_count(const Population& population, EventId id) const;
+  // The same for all of the component's packets before `time`.
+  [[nodiscard]] double estimate_count_before(ComponentId id, Picoseconds time) const;
 
   // On routes through the component, if the logs are a sample.
   [[nodiscard]] double count_duplicates(ComponentId id) const;

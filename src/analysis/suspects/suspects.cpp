@@ -346,7 +346,9 @@ class SuspectFinder {
     for (const ComponentId parent : search_.list_rival_parents(component)) {
       assessment.rivals.push_back({0.0, {parent}});
     }
-    if (auto links = find_lossy_subset(table_, assessment.hypotheses)) {
+    const bool is_outage =
+        count_outages(scenario_, table_, get_largest_hypothesis(assessment.hypotheses)) != 0;
+    if (auto links = find_lossy_subset(table_, assessment.hypotheses, is_outage)) {
       assessment.rivals.push_back({0.0, std::move(*links)});
     }
     if (auto cover = find_covering_links(table_, assessment.hypotheses)) {

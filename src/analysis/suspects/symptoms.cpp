@@ -165,7 +165,7 @@ Symptom classify_lateness(const ObservationTable& table, std::span<const Hypothe
 
 // By the most exact signal that has enough events.
 std::size_t count_component_outages(const Scenario& scenario, const ObservationTable& table,
-                                    std::span<const Hypothesis> hypotheses) {
+                                    std::span<const Hypothesis> hypotheses, bool has_worked_again) {
   BySignal<std::size_t> event_counts{};
   BySignal<std::size_t> outage_event_counts{};
   BySignal<const Hypothesis*> largest_outages{};
@@ -185,8 +185,9 @@ std::size_t count_component_outages(const Scenario& scenario, const ObservationT
   };
   const std::size_t logged_count = count_signal_outages(Signal::kLost);
   const bool is_logged = event_counts[Signal::kLost] >= kMinDecidingEventCount;
+  const std::size_t reported_count = is_logged ? 0 : count_signal_outages(Signal::kReportedLost);
   return std::max({count_signal_outages(Signal::kPortDown), logged_count,
-                   is_logged ? 0 : count_signal_outages(Signal::kReportedLost)});
+                   has_worked_again ? reported_count : std::min<std::size_t>(reported_count, 1)});
 }
 
 // Of a lost packet, what the counters of `component` lack because it did not arrive.
@@ -200,6 +201,16 @@ double compute_uncounted_share(const ComponentIndex& components, ComponentId com
     return 1.0;
   }
   return target == FaultTarget::kPlane || target == FaultTarget::kSpine ? 0.5 : 0.0;
+}
+
+// Senders meet a dead link at different times, so its reports come in bursts too. Only packets that
+// arrived after the first of those show that it has worked again.
+bool has_later_arrivals(const ObservationTable& table, ComponentId id, const Suspect& suspect) {
+  constexpr double kEarlierCountMargin = 1.2;
+  constexpr double kLostCountMargin = 1.6;
+  return static_cast<double>(suspect.data_packets) >
+         kEarlierCountMargin * table.estimate_count_before(id, suspect.first_time) +
+             kLostCountMargin * suspect.lost_packets;
 }
 
 // Of the ports of one NIC on the component.
@@ -306,7 +317,6 @@ Suspect describe_fault(const Scenario& scenario, const ObservationTable& table,
   const ComponentIndex& components = table.get_components();
   const ComponentId component = hypotheses.front().population.component;
   BySignal<SignalTotals> totals{};
-  const std::size_t outage_count = count_component_outages(scenario, table, hypotheses);
   for (const Hypothesis& hypothesis : hypotheses) {
     double& max_probability = totals[hypothesis.population.signal].max_probability;
     max_probability = std::max(max_probability, hypothesis.probability);
@@ -350,7 +360,8 @@ Suspect describe_fault(const Scenario& scenario, const ObservationTable& table,
                         kMaxLossesPerLateEvent * late_event_count > lost.event_count);
   if (is_late && totals[Signal::kPortDown].event_count == 0 && !is_corrupting) {
     suspect.symptom = classify_lateness(table, hypotheses, totals);
-  } else if (outage_count != 0) {
+  } else if (const std::size_t outage_count = count_component_outages(
+                 scenario, table, hypotheses, has_later_arrivals(table, component, suspect))) {
     suspect.symptom = outage_count == 1 ? Symptom::kDown : Symptom::kFlapping;
   }
   suspect.severity = compute_severity(scenario, table, hypotheses, suspect);
