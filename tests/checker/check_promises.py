@@ -46,6 +46,7 @@ CHECKS: dict[str, Callable[[TestBed], Counter[str]]] = {
     "takeover_sweep": partial(takeover_checks.check_takeover_faults, "sweep"),
     "takeover_forecast": partial(takeover_checks.check_takeover_faults, "forecast"),
     "takeover_workers": takeover_checks.check_overlapping_faults,
+    "takeover_survivors": partial(takeover_checks.check_overlapping_faults, draws_recovery=False),
     "takeover_quorums": takeover_checks.check_lasting_partition,
     "machine_records": machine_checks.check_machine_records,
     "libfabric_machine_records": machine_checks.check_libfabric_machine_records,

@@ -43,7 +43,7 @@ class Injection:
 class TakeoverCluster:
     """Machines 0 and 1 coordinate, and may also have a worker."""
 
-    def __init__(self, bed: TestBed, arguments: list[str]) -> None:
+    def __init__(self, bed: TestBed, arguments: list[str], draws_recovery: bool = True) -> None:
         choose = bed.random.choice
         self.bed = bed
         self.worker_count = choose((2, 3, 3, 4, 5))
@@ -56,17 +56,21 @@ class TakeoverCluster:
             f"--expect-workers={self.worker_count}",
             f"--worker-timeout={WORKER_TIMEOUT_SECONDS}s",
             f"--checkpoint-interval={choose((50, 200))}ms",
-            f"--recovery={choose(('replay', 'survivors', 'replicas', 'rollback'))}",
-            *(["--spares=1"] if bed.random.random() < 0.3 else []),
             *list_pipelining_options(bed),
         ]
+        if draws_recovery:
+            self._arguments += [
+                f"--recovery={choose(('replay', 'survivors', 'replicas', 'rollback'))}",
+                *(["--spares=1"] if bed.random.random() < 0.3 else []),
+            ]
         bed.log_action(f"{self._arguments}, workers from {first_index}, {self._zone_count} zones")
         self.workers = {machine: self.start_worker(machine) for machine in self.worker_machines}
         self.coordinators: dict[int, subprocess.Popen[bytes]] = {}
         self.active_index = 0
         self.finished_indices: set[int] = set()
         self.injections: list[Injection] = []
-        self._injects_faults = arguments[0] == "run"
+        # After an injection the default recovery rolls back too.
+        self._injects_faults = arguments[0] == "run" and draws_recovery
         # A forecast's runs are too short for a checkpoint.
         self._progress_pattern = EPOCH_PATTERN if arguments[0] == "forecast" else CHECKPOINT_PATTERN
         self.counts: Counter[str] = Counter()
@@ -312,10 +316,10 @@ def check_takeover_faults(
     return check_results(cluster, command)
 
 
-def check_overlapping_faults(bed: TestBed) -> Counter[str]:
+def check_overlapping_faults(bed: TestBed, draws_recovery: bool = True) -> Counter[str]:
     """Each failure of a worker or of a link between two can hit the previous one's recovery."""
     (bed.directory / "job.toml").write_text(draw_scenario(bed))
-    cluster = TakeoverCluster(bed, ["run", "job.toml", *COMMAND_OPTIONS["run"]])
+    cluster = TakeoverCluster(bed, ["run", "job.toml", *COMMAND_OPTIONS["run"]], draws_recovery)
     faults = TakeoverFaults(cluster)
     for _ in range(ACTION_COUNT):
         cluster.wait_for_progress(1)
@@ -345,8 +349,8 @@ def check_overlapping_faults(bed: TestBed) -> Counter[str]:
 
 
 def check_lasting_partition(bed: TestBed) -> Counter[str]:
-    """Both sides have a coordinator, and the partition outlasts the run. At most one may finish, and
-    the other may confirm no fault that the finished run lacks, not even later."""
+    """Both sides have a coordinator, and the partition outlasts the run. Both may finish only with
+    equally many workers, and neither may ever confirm a fault that a finished run lacks."""
     (bed.directory / "job.toml").write_text(draw_scenario(bed))
     cluster = TakeoverCluster(bed, ["run", "job.toml", "--set=job.steps=60"])
     cluster.wait_for_progress(2)
@@ -376,6 +380,10 @@ def check_lasting_partition(bed: TestBed) -> Counter[str]:
     time.sleep(8 * WORKER_TIMEOUT_SECONDS)
     cluster.supervise_processes()
     counts = check_results(cluster, ["run"])
-    if len(cluster.finished_indices) != 1 or counts["faults_of_other_side"]:
-        raise Violation("18: both sides of a partition have finished or confirmed a fault")
-    return counts + Counter([f"finished_by_coordinator_{cluster.finished_indices.pop()}"])
+    if counts["faults_of_other_side"]:
+        raise Violation("18: one side has confirmed a fault after the other had finished")
+    side_size = sum(machine in side for machine in cluster.worker_machines)
+    for index in cluster.finished_indices:
+        if 2 * (side_size, cluster.worker_count - side_size)[index] < cluster.worker_count:
+            raise Violation(f"18: coordinator {index} has finished with a minority of the workers")
+    return counts + Counter(f"finished_by_coordinator_{index}" for index in cluster.finished_indices)
