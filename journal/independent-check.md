@@ -4,7 +4,7 @@
 
 The store's record, the takeover, fencing, zones, the provider's failure policy and the served clock had only their authors' tests.
 Parity, trains, drains, pods, the pipelined exchange, the survivors' replay and forecasts then landed within an hour. The checker wrote none of that code.
-[docs/promises.md](../docs/promises.md) lists the 72 promises; 67 to 72 are new.
+[tests/README.md](../tests/README.md) lists the promises; 67 to 72 were new.
 
 ## Method
 

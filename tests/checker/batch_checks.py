@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import signal
 import time
@@ -53,8 +54,7 @@ window = {window}
 pattern = "{pattern}"
 size = "12KiB"
 group_size = 4
-after = "dispatch"
-compute = ["0us", "20us"]
+{dependency}
 priority = "high"
 
 # Connections with a backlog of several writes, which allocate windows and label tables.
@@ -78,6 +78,7 @@ per_hour = 100000
 repair_time = ["50us", "500us"]
 """
 
+DEPENDENCY = 'after = "dispatch"\ncompute = ["0us", "20us"]'
 POD_LAYOUT = 'hosts = 12\npods = 3\ncores = {core_count}\ncore_link_delay = "3us"'
 POD_FAULTS = """
 [[fault_process]]
@@ -96,6 +97,11 @@ repair_time = ["50us", "2ms"]
 """
 
 
+def uses_pipelining(bed: TestBed) -> bool:
+    """Such a seed has direct routing, and no spare, pod or dependent traffic."""
+    return bed.seed % 3 == 2
+
+
 def draw_scenario(bed: TestBed) -> str:
     """Each choice enables transport state that a checkpoint must include."""
     choose = bed.random.choice
@@ -105,8 +111,9 @@ def draw_scenario(bed: TestBed) -> str:
         seed=bed.random.randrange(1 << 30),
         payload=choose(("synthetic", "bytes")),
         preset=choose(("ideal", "typical")),
-        window=choose((0, 4)),
-        pattern=choose(("all-to-all", "all-reduce")),
+        window=0 if uses_pipelining(bed) else choose((0, 4)),
+        pattern="all-to-all" if uses_pipelining(bed) else choose(("all-to-all", "all-reduce")),
+        dependency='start = "30us"' if uses_pipelining(bed) else DEPENDENCY,
         spine_count=choose((2, 4)),
         port_buffer=choose(("32KiB", "128KiB")),
         trimming=choose(("true", "false")),
@@ -114,9 +121,11 @@ def draw_scenario(bed: TestBed) -> str:
     )
 
 
-def list_pipelining_options(bed: TestBed) -> list[str]:
-    """The default may never pipeline the rounds of so small a run."""
-    return ["--pipelining=on"] if bed.seed % 2 == 0 else []
+def count_pipelined_rounds(directory: Path) -> int:
+    """Of the last epoch of the finished run in `directory`."""
+    path = directory / ".cluster/status.txt"
+    match = re.search(r"(\d+) pipelined", path.read_text()) if path.exists() else None
+    return int(match[1]) if match else 0
 
 
 def compare_results(directory: Path, expected_directory: Path) -> None:
@@ -219,14 +228,15 @@ def check_batch_run(bed: TestBed, has_relays: bool, fired_counts: Counter[str]) 
     """Fires the faults that `fired_counts` lacks, as far as the run lasts. Returns their counts."""
     worker_count = RELAYING_WORKER_COUNT if has_relays else WORKER_COUNT
     routings = ["dragonfly"] if has_relays else ["direct", "grid", "cube"]
+    spare_counts = (2, 4) if has_relays else (0, 1)
+    is_pipelined = uses_pipelining(bed) and not has_relays
     cluster = Cluster(
         *(bed, draw_scenario(bed), worker_count, "run", "--checkpoint-interval=50ms"),
         f"--worker-timeout={WORKER_TIMEOUT_SECONDS}s",
-        f"--routing={bed.random.choice(routings)}",
-        f"--spares={bed.random.choice((2, 4) if has_relays else (0, 1))}",
+        f"--routing={'direct' if is_pipelined else bed.random.choice(routings)}",
+        "--pipelining=on" if is_pipelined else f"--spares={bed.random.choice(spare_counts)}",
         *(["--use-all-workers"] if has_relays else []),
         f"--recovery={bed.random.choice(('replay', 'survivors', 'replicas', 'rollback'))}",
-        *list_pipelining_options(bed),
         has_host_names=has_relays,
     )
     faults = BatchFaults(cluster)
@@ -257,6 +267,7 @@ def check_batch_run(bed: TestBed, has_relays: bool, fired_counts: Counter[str]) 
         raise Violation(f"17: exit status {cluster.coordinator.returncode}, not {expected_status}")
     compare_results(results, bed.directory / "expected")
     counts["missed_faults"] = len(actions) - counts.total()
+    counts["pipelined_rounds"] = count_pipelined_rounds(results)
     return counts
 
 

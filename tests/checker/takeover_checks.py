@@ -13,7 +13,13 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-from batch_checks import CHECKPOINT_PATTERN, compare_results, draw_scenario, list_pipelining_options
+from batch_checks import (
+    CHECKPOINT_PATTERN,
+    compare_results,
+    count_pipelined_rounds,
+    draw_scenario,
+    uses_pipelining,
+)
 from test_bed import EPOCH_PATTERN, TestBed, Violation, wait_until
 from virtual_machines import Machine
 
@@ -56,7 +62,7 @@ class TakeoverCluster:
             f"--expect-workers={self.worker_count}",
             f"--worker-timeout={WORKER_TIMEOUT_SECONDS}s",
             f"--checkpoint-interval={choose((50, 200))}ms",
-            *list_pipelining_options(bed),
+            *(["--pipelining=on"] if uses_pipelining(bed) else []),
         ]
         if draws_recovery:
             self._arguments += [
@@ -295,6 +301,7 @@ def check_results(cluster: TakeoverCluster, command: list[str]) -> Counter[str]:
         expected = bed.directory / f"expected{index}"
         if command_name == "run":
             check_injections(cluster, index, results)
+            cluster.counts["pipelined_rounds"] += count_pipelined_rounds(results)
             command = ["run", str(results / "scenario.toml")]
         bed.start_program("expected", "spray", *command, f"--output={expected}", "--threads=1").wait()
         for path in [*expected.glob("summary.json"), *expected.glob("run-*/summary.json")]:
