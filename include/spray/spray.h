@@ -94,9 +94,14 @@ typedef struct spray_options {
 #define SPRAY_WRITE_ROUND(round) ((round)*8U)
 #define SPRAY_MAX_ROUND 4095U
 /* A hint in place of SPRAY_WRITE_ROUND: `count` more writes of about this size, up to
- * SPRAY_MAX_ROUND, follow to the same peer, each about a round trip after the previous one, as a
- * ring's rounds do. It changes only timing. */
+ * SPRAY_MAX_HINT_COUNT, follow to the same peer, each about a round trip after the previous one, as
+ * a ring's rounds do. It changes only timing. */
 #define SPRAY_WRITE_SUCCESSORS(count) ((count)*8U + 4U)
+/* A hint in place of those two: the peer is about to receive `count` writes of about this size at
+ * once, up to SPRAY_MAX_HINT_COUNT, as an expert of an uneven all-to-all does. It changes only
+ * timing. */
+#define SPRAY_WRITE_FAN_IN(count) ((count)*8U + 0x4004U)
+#define SPRAY_MAX_HINT_COUNT 2047U
 
 typedef struct spray_write {
   spray_peer peer;

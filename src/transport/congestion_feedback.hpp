@@ -39,11 +39,11 @@ struct Transmission {
   std::uint32_t unacknowledged_count = 0;
   std::uint32_t in_flight_count = 0;
   std::uint32_t turn_stripe_count = 1;  // Of each of the connection's turns.
-  // In the first round trip of a NIC with several peers, with shallow buffers: the line rate over
-  // the highest rate of the connection. Otherwise 0.
-  float start_divisor = 0;
-  bool is_starting = false;  // No ACK of this burst has come.
-  bool is_chained = false;   // Its credit spans the pause between two writes.
+  // The receiver bounds its rate, and not its NIC's other peers: there are none, or it has a
+  // fan-in.
+  bool is_receiver_bound = false;
+  bool is_fan_in_start = false;  // It has a fan-in, and its NIC began less than a round trip ago.
+  bool is_chained = false;       // Its credit spans the pause between two writes.
 };
 
 // What the stripe tells the receiver.

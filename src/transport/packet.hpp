@@ -250,9 +250,10 @@ struct CoreLevel {
 
 // Of a report to a CoreArbiter, and of its reply.
 struct CoreFields {
-  std::uint16_t tier;  // A CoreArbiter::Tier.
-  std::uint16_t pod;   // The destination of the traffic.
-  CoreDemand demand;   // A reply has only the weight for which it was computed.
+  std::uint8_t tier;        // A CoreArbiter::Tier.
+  std::uint8_t is_lasting;  // Some of the demand holds for Profile::core_refresh_interval.
+  std::uint16_t pod;        // The destination of the traffic.
+  CoreDemand demand;        // A reply has only the weight for which it was computed.
   CoreLevel level;
 };
 

@@ -169,11 +169,15 @@ void Profile::derive_core_constants() {
   if (paces_cores) {
     equal_core_share = compute_core_capacity(static_cast<float>(pod_port_count)) /
                        static_cast<float>(pod_port_count);
-    // The reports for all destinations take at most 1/16 of an arbiter's ports.
+    core_round_time = header_time * (fabric.pod_count - 1) *
+                      std::max(fabric.nics_per_leaf, 2 * leaf_count) / port_count;
+    // Reports take at most 1/16 of an arbiter's ports, and 1/1024 while the cores have room.
     core_report_interval =
         std::max(2 * get_base_round_trip(Distance::kPod) * std::max((fabric.pod_count - 1) / 3, 1U),
-                 16 * header_time * (fabric.pod_count - 1) *
-                     std::max(fabric.nics_per_leaf, 2 * leaf_count) / port_count);
+                 16 * core_round_time);
+    core_refresh_interval =
+        core_report_interval *
+        std::max<std::int64_t>(1024 * core_round_time / core_report_interval, 1);
   }
 }
 

@@ -126,10 +126,12 @@ struct Profile {
   float target_trim_share = 0;  // Twice what random arrivals lose at a fully loaded queue.
   float report_gain = 0;        // Weight of one packet in the receiver's moving averages.
   Picoseconds slot_time{};      // In which a leaf's uplinks carry one packet of each of its ports.
-  Picoseconds demand_report_interval{0};   // To the LeafArbiter.
-  float equal_uplink_share = 1;            // Of a NIC's line rate.
-  Picoseconds core_report_interval{0};     // To the CoreArbiter.
-  float equal_core_share = 1;              // The same if all NICs of the pod send to other pods.
+  Picoseconds demand_report_interval{0};  // To the LeafArbiter.
+  float equal_uplink_share = 1;           // Of a NIC's line rate.
+  Picoseconds core_report_interval{0};    // To the CoreArbiter.
+  Picoseconds core_refresh_interval{0};   // The same for a flow below its equal share.
+  Picoseconds core_round_time{0};  // That an arbiter's ports take for one report of each child.
+  float equal_core_share = 1;      // The same if all NICs of the pod send to other pods.
   std::uint32_t balance_packet_count = 0;  // Reported between two comparisons of the planes.
   float max_weight = 0;  // Backlog, in bytes, beyond which a connection's share is constant.
 

@@ -41,6 +41,7 @@ struct alignas(16) SendConnection {
   bool is_in_retransmission_queue : 1 = false;
   // A write without an all-to-all hint was posted since it last had no unsent packets.
   bool has_unhinted_write : 1 = false;
+  bool has_fan_in : 1 = false;  // The writes of its first burst had that hint.
 
   [[nodiscard]] NicId get_key() const { return paths.peer; }
   [[nodiscard]] std::uint8_t get_priority_flag() const {

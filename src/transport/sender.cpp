@@ -32,11 +32,18 @@ std::uint32_t Sender::post_write(NicContext& nic, const PathHealth& health,
   const Profile& profile = *nic.profile;
   const std::uint32_t index = open_connection(nic, request.destination);
   SendConnection& connection = connections_[index];
+  const auto resume_connection = [&](std::uint32_t fan_in) {
+    connection.has_fan_in = fan_in > 1;
+    congestion_.visit([&](auto& controller) {
+      return controller.resume_connection(profile, index, fan_in, now);
+    });
+  };
   if (connection.writes.is_empty()) {
     connection.liveness.restart_timeouts(now);
     connection.awaits_first_ack = true;
-    congestion_.visit(
-        [&](auto& controller) { return controller.resume_connection(profile, index, now); });
+    resume_connection(request.fan_in);
+  } else if (connection.has_fan_in && connection.is_starting && request.fan_in == 0) [[unlikely]] {
+    resume_connection(1);  // This write would wait a round trip behind the earlier one's low rate.
   }
   connection.has_unhinted_write =
       request.all_to_all.group_size == 0 ||

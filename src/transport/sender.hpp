@@ -277,8 +277,6 @@ class Sender {
   void add_train_stripes(NicContext& nic, std::uint32_t first_id, std::uint32_t stripe_count,
                          const SendOpportunity& opportunity);
   void take_new_packets(NicContext& nic, SentStripe& sent, std::uint32_t packet_count);
-  [[gnu::noinline]] float compute_start_divisor(std::uint32_t connection_index,
-                                                Picoseconds now) const;
   void record_transmission(const NicContext& nic, std::uint32_t connection_index,
                            PacketHeader& header, float wire_size, const Route& route,
                            std::uint32_t new_stripe_count, const SendOpportunity& opportunity);

@@ -686,30 +686,17 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
       .unacknowledged_count = connection.writes.count_unacknowledged_packets(),
       .in_flight_count = connection.flight.packet_count,
       .turn_stripe_count = train_.get_length(),
-      .start_divisor = has_shallow_buffers(profile)
-                           ? compute_start_divisor(connection_index, opportunity.now)
-                           : 0,
-      .is_starting = connection.is_starting,
+      .is_receiver_bound = connection.has_fan_in || scheduler_.get_peak_count() == 1,
+      .is_fan_in_start = connection.has_fan_in && opportunity.now < start_end_time_,
       .is_chained = scheduler_.is_chained(connection_index)};
   const GrantUsage usage = congestion_.visit([&](auto& controller) {
     return controller.record_transmission(connection.paths.get_profile(nic), connection_index,
                                           transmission, opportunity.now);
   });
   header.flags |= usage.is_limited ? HeaderFlags::kIsRateLimited : std::uint8_t{0};
-  if (usage.is_finishing && !scheduler_.has_successor(connection_index)) {
+  if (usage.is_finishing && !scheduler_.keeps_share(connection_index)) {
     header.data.weight_bits &= WeightFlags::kHasNextWrite;
   }
-}
-
-// Transmission::start_divisor. A near receiver answers before it has heard from its far senders, so
-// its first grant does not count either. The writes of a hinted all-to-all have equal shares
-// anyway.
-float Sender::compute_start_divisor(std::uint32_t connection_index, Picoseconds now) const {
-  const SendConnection& connection = connections_[connection_index];
-  if (scheduler_.get_peak_count() <= 1 || (!connection.is_starting && now >= start_end_time_)) {
-    return 0;
-  }
-  return connection.has_unhinted_write ? scheduler_.compute_equal_divisor(connection_index) : 1;
 }
 
 void Sender::prepare_routes(const NicContext& nic, const PathHealth& health,

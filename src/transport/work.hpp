@@ -21,6 +21,7 @@ struct AllToAllHint {
 
 inline constexpr std::uint32_t kMaxExchangeRound = 4095;
 inline constexpr std::uint32_t kMaxSuccessorCount = 4095;
+inline constexpr std::uint32_t kMaxFanIn = 4095;
 
 struct WriteRequest {
   NicId destination = 0;
@@ -39,6 +40,9 @@ struct WriteRequest {
   // same peer, has about this size, and is posted about a round trip after the previous one was
   // sent. It affects only when the packets are sent.
   std::uint16_t successor_count = 0;
+  // The destination is about to receive this many writes of about this size at once, as an expert
+  // of an uneven all-to-all does; 0 if unknown. It affects only when the packets are sent.
+  std::uint16_t fan_in = 0;
   AllToAllHint all_to_all{};
   std::uint32_t peer_boot_count = 0;  // That of the destination when it registered `key`.
 };

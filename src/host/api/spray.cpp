@@ -89,7 +89,7 @@ void check_write(const spray_write& write) {
                                  write.remote_offset, write.size));
   }
   if ((write.flags & ~(SPRAY_WRITE_WITH_IMMEDIATE | SPRAY_WRITE_HIGH_PRIORITY |
-                       SPRAY_WRITE_SUCCESSORS(SPRAY_MAX_ROUND))) != 0) {
+                       SPRAY_WRITE_FAN_IN(SPRAY_MAX_HINT_COUNT))) != 0) {
     throw InputError(fmt::format("write.flags {:#x} has an unknown bit", write.flags));
   }
   require_array(static_cast<const std::byte*>(write.source), write.size, "write.source");

@@ -12,7 +12,9 @@ static_assert(nic::kHostCrashedStatus == SPRAY_WRITE_HOST_CRASHED);
 static_assert(nic::ClientCommand::kHasImmediate == SPRAY_WRITE_WITH_IMMEDIATE &&
               nic::ClientCommand::kHasHighPriority == SPRAY_WRITE_HIGH_PRIORITY &&
               1U << nic::ClientCommand::kRoundShift == SPRAY_WRITE_ROUND(1) &&
-              nic::ClientCommand::kHasSuccessorCount == SPRAY_WRITE_SUCCESSORS(0) &&
+              nic::ClientCommand::kHasCount == SPRAY_WRITE_SUCCESSORS(0) &&
+              (nic::ClientCommand::kHasCount | nic::ClientCommand::kIsFanIn) ==
+                  SPRAY_WRITE_FAN_IN(0) &&
               transport::kMaxExchangeRound == SPRAY_MAX_ROUND);
 
 constexpr std::uint64_t kPartSize = nic::ClientCommand::kPartSize;

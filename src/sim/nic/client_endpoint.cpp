@@ -173,9 +173,10 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
     complete_write(slot, kFlushedStatus);
     return;
   }
-  const bool is_chained = (command.flags & ClientCommand::kHasSuccessorCount) != 0;
-  const auto hint = static_cast<std::uint16_t>(command.flags >> ClientCommand::kRoundShift &
-                                               transport::kMaxExchangeRound);
+  const bool has_count = (command.flags & ClientCommand::kHasCount) != 0;
+  const std::uint32_t fan_in_flag = has_count ? command.flags & ClientCommand::kIsFanIn : 0;
+  const auto hint = static_cast<std::uint16_t>(
+      (command.flags ^ fan_in_flag) >> ClientCommand::kRoundShift & transport::kMaxExchangeRound);
   const std::uint32_t incarnation = endpoint_.post_write(
       {.destination = command.peer_nic,
        .key = command.key ^ compute_key_mask(command.peer, command.peer_nic, now),
@@ -190,8 +191,9 @@ void ClientEndpoint::post_write(const ClientCommand& command, bool is_host_crash
        .priority = (command.flags & ClientCommand::kHasHighPriority) != 0
                        ? transport::Priority::kHigh
                        : transport::Priority::kNormal,
-       .exchange_round = is_chained ? std::uint16_t{0} : hint,
-       .successor_count = is_chained ? hint : std::uint16_t{0},
+       .exchange_round = has_count ? std::uint16_t{0} : hint,
+       .successor_count = has_count && fan_in_flag == 0 ? hint : std::uint16_t{0},
+       .fan_in = fan_in_flag != 0 ? hint : std::uint16_t{0},
        .peer_boot_count = compute_boot_count(command.peer, command.peer_nic, now)},
       now);
   writes_[slot].identity = {incarnation, command.flags & ClientCommand::kHasImmediate};

@@ -34,7 +34,8 @@ struct ClientCommand {
   // Bits of `flags`.
   static constexpr std::uint32_t kHasImmediate = 1;
   static constexpr std::uint32_t kHasHighPriority = 2;
-  static constexpr std::uint32_t kHasSuccessorCount = 4;  // In place of the round.
+  static constexpr std::uint32_t kHasCount = 4;       // Of successors, in place of the round.
+  static constexpr std::uint32_t kIsFanIn = 1 << 14;  // That count, which has 11 bits.
   static constexpr int kRoundShift = 3;  // Of WriteRequest::exchange_round, in 12 bits.
   static constexpr std::uint32_t kIsFirstPart = 1 << 15;  // Of a split write.
   // The bits from this one on count the earlier parts of a split write. No other write to `peer` is

@@ -200,6 +200,7 @@ transport::WriteRequest SendLedger::make_request(const PlannedWrite& write, Pico
           .exchange_round = environment.plan.get_exchange_round(write),
           .successor_count = static_cast<std::uint16_t>(
               std::min(environment.plan.count_later_rounds(write), transport::kMaxSuccessorCount)),
+          .fan_in = environment.plan.get_fan_in(write),
           .all_to_all = environment.plan.get_all_to_all_hint(write),
           .peer_boot_count = environment.host_schedule.get_restart_count(write.destination, now)};
 }

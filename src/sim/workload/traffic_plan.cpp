@@ -320,6 +320,28 @@ std::uint32_t TrafficPlan::count_later_rounds(const PlannedWrite& write) const {
   return get_config(write.traffic_block).round_count - 1 - write.round;
 }
 
+// With skew alone, all writes to one destination have the same size.
+std::uint16_t TrafficPlan::get_fan_in(const PlannedWrite& write) const {
+  const TrafficBlock& config = get_config(write.traffic_block);
+  if (config.skew == 0 || config.window != 0 || config.min_size != config.max_size ||
+      config.is_transposed()) {
+    return 0;
+  }
+  const Segment& segment = *find_segment(write.source, write.traffic_block);
+  const HostGroup group = blocks_[write.traffic_block].layout.get_group(
+      segment.member / scenario_->fabric.nics_per_host);
+  const FabricConfig& fabric = scenario_->fabric;
+  const std::uint32_t port_count =
+      fabric.nic_ports == NicPorts::kAllPlanes ? fabric.plane_count : 1;
+  // Writes whose starts are far apart do not arrive at once.
+  const Picoseconds arrival_time = convert_to_duration(
+      static_cast<double>(write.size) * (group.size - 1) * 8e12 /
+      (static_cast<double>(fabric.link_rate.get_bits_per_second()) * port_count));
+  const Picoseconds spread = config.jitter + config.compute.max - config.compute.min;
+  return static_cast<std::uint16_t>(
+      arrival_time < 2 * spread ? 0 : std::min(group.size - 1, transport::kMaxFanIn));
+}
+
 transport::AllToAllHint TrafficPlan::get_all_to_all_hint(const PlannedWrite& write) const {
   // Writes that differ by more drift out of step.
   constexpr std::uint64_t kSizesPerSpread = 16;

@@ -172,6 +172,7 @@ class TrafficPlan {
   // What a collective library would tell the transport about `write`.
   [[nodiscard]] transport::AllToAllHint get_all_to_all_hint(const PlannedWrite& write) const;
   [[nodiscard]] std::uint32_t count_later_rounds(const PlannedWrite& write) const;
+  [[nodiscard]] std::uint16_t get_fan_in(const PlannedWrite& write) const;
   [[nodiscard]] std::uint16_t get_exchange_round(const PlannedWrite& write) const;
 
   // These do not enumerate the writes of a pattern.

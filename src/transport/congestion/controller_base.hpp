@@ -35,9 +35,9 @@ class ControllerBase {
 
   void reserve_connections(std::uint32_t count) { states_.reserve(count); }
   void add_connection(const Profile& profile) { states_.push_back(State(profile)); }
-  // The idle connection has a new write.
+  // The idle connection has a new write, with WriteRequest::fan_in.
   static void resume_connection(const Profile& /*profile*/, std::uint32_t /*index*/,
-                                Picoseconds /*now*/) {}
+                                std::uint32_t /*fan_in*/, Picoseconds /*now*/) {}
   static GrantUsage record_transmission(const Profile& /*profile*/, std::uint32_t /*index*/,
                                         const Transmission& /*transmission*/, Picoseconds /*now*/) {
     return {};

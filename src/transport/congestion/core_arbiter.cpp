@@ -89,8 +89,9 @@ CoreArbiter::Parent& CoreArbiter::get_parent(Tier tier, std::uint32_t pod) {
   return destinations_[pod].parent;
 }
 
-void CoreArbiter::send_report(NicContext& nic, Tier tier, std::uint32_t pod,
-                              const CoreDemand& demand, PlaneMask planes, Picoseconds now) {
+void CoreArbiter::send_report(NicContext& nic, Tier tier, const Sum& sum, PlaneMask planes,
+                              Picoseconds now) {
+  const std::uint32_t pod = sum.pod;
   const Profile& profile = *nic.profile;
   const Topology& topology = *profile.topology;
   // A leaf's arbiter gets the time to replace the pod's.
@@ -104,7 +105,7 @@ void CoreArbiter::send_report(NicContext& nic, Tier tier, std::uint32_t pod,
       tier == kLeafTier
           ? find_core_arbiter(nic, nic.location.leaf, 1, parent.failover_count)
           : find_core_arbiter(nic, arbiter_pod * leaf_count, leaf_count, parent.failover_count);
-  const CoreFields fields = {tier, static_cast<std::uint16_t>(pod), demand, {}};
+  const CoreFields fields = {tier, sum.is_lasting, static_cast<std::uint16_t>(pod), sum.demand, {}};
   if (arbiter == nic.id) {
     record_report(nic, fields, nic.id, planes, ++report_count_, now);
     return;
@@ -130,7 +131,7 @@ void CoreArbiter::handle_packet(NicContext& nic, const PacketHeader& header, Pic
 }
 
 // The sum waits for the reports that were sent at the same time. They arrive half a round trip
-// after the arbiter's own.
+// after the arbiter's own. More frequent sums would fill the ports of the next arbiter.
 void CoreArbiter::record_report(const NicContext& nic, const CoreFields& fields, NicId source,
                                 PlaneMask planes, std::uint32_t number, Picoseconds now) {
   const Profile& profile = *nic.profile;
@@ -146,6 +147,7 @@ void CoreArbiter::record_report(const NicContext& nic, const CoreFields& fields,
     return;
   }
   report->demand = fields.demand;
+  report->is_lasting = fields.is_lasting != 0;
   report->nic = source;
   report->planes = planes;
   report->time = now;
@@ -153,7 +155,9 @@ void CoreArbiter::record_report(const NicContext& nic, const CoreFields& fields,
   report->is_new = true;
   const Picoseconds round_trip =
       profile.get_base_round_trip(fields.tier == kLeafTier ? Distance::kLeaf : Distance::kPod);
-  tier.due_time = std::min(tier.due_time, now + round_trip * (source == nic.id ? 5 : 1) / 8);
+  tier.due_time =
+      std::min(tier.due_time, now + round_trip * (source == nic.id ? 1 : 0) / 2 +
+                                  std::max(round_trip / 8, 2 * profile.core_round_time));
 }
 
 std::vector<CoreArbiter::Sum> CoreArbiter::sum_reports(const Profile& profile, Tier tier,
@@ -161,14 +165,17 @@ std::vector<CoreArbiter::Sum> CoreArbiter::sum_reports(const Profile& profile, T
   TierState& state = tiers_[tier];
   state.due_time = kNever;
   std::erase_if(state.reports, [&](const Report& report) {
-    return now - report.time > get_report_lifetime(profile);
+    return now - report.time >
+           get_report_lifetime(profile) +
+               (report.is_lasting ? profile.core_refresh_interval : Picoseconds{0});
   });
   std::vector<Sum> sums;
   for (Report& report : state.reports) {
     if (sums.empty() || sums.back().pod != report.get_pod()) {
-      sums.push_back({report.get_pod(), {}, false});
+      sums.push_back({report.get_pod(), {}, false, false});
     }
     sums.back().demand += report.demand;
+    sums.back().is_lasting = sums.back().is_lasting || report.is_lasting;
     sums.back().is_new = sums.back().is_new || report.is_new;
     report.awaits_reply = std::exchange(report.is_new, false) || report.awaits_reply;
     report.summed_weight = report.demand.weight;
@@ -180,7 +187,7 @@ void CoreArbiter::run_timers(NicContext& nic, PlaneMask planes, Picoseconds now)
   if (tiers_[kLeafTier].due_time <= now) {
     for (const Sum& sum : sum_reports(*nic.profile, kLeafTier, now)) {
       if (sum.is_new) {
-        send_report(nic, kPodTier, sum.pod, sum.demand, planes, now);
+        send_report(nic, kPodTier, sum, planes, now);
       }
     }
   }
@@ -265,8 +272,10 @@ void CoreArbiter::divide_outgoing_links(NicContext& nic, PlaneMask planes, Picos
       const float lasting_rate =
           std::min({rate, capacity,
                     sum.demand.weight / (profile.byte_rate * convert_to_float(min_duration))});
-      send_report(nic, kDestinationTier, sum.pod,
-                  {sum.demand.weight, 0, lasting_rate, sum.demand.nic_count}, planes, now);
+      send_report(
+          nic, kDestinationTier,
+          {sum.pod, {sum.demand.weight, 0, lasting_rate, sum.demand.nic_count}, sum.is_lasting},
+          planes, now);
     }
   }
 }
@@ -298,7 +307,7 @@ void CoreArbiter::divide_incoming_links(NicContext& nic, Picoseconds now) {
 void CoreArbiter::send_replies(NicContext& nic, Tier tier, std::uint32_t pod,
                                const CoreLevel& level, Picoseconds now) {
   constexpr float kMinUnannouncedRatio = 15.0F / 16;
-  CoreFields fields = {tier, static_cast<std::uint16_t>(pod), {}, level};
+  CoreFields fields = {tier, 0, static_cast<std::uint16_t>(pod), {}, level};
   for (Report& report : std::ranges::equal_range(tiers_[tier].reports, pod, {}, &Report::get_pod)) {
     const bool is_cut =
         level.share_per_weight < kMinUnannouncedRatio * report.sent_share_per_weight &&

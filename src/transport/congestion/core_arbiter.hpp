@@ -11,13 +11,20 @@ namespace spray::transport {
 // these roles, and has state only for the reports that it gets.
 class CoreArbiter {
  public:
+  // The demand of one or more NICs.
+  struct Sum {
+    std::uint32_t pod;  // The destination.
+    CoreDemand demand;
+    bool is_lasting;     // Some of it holds for Profile::core_refresh_interval.
+    bool is_new = true;  // It has a new report.
+  };
+
   // Covers a NIC's wait for a write from another pod.
   [[nodiscard]] static Picoseconds get_level_lifetime(const Profile& profile);
 
   // Takes the NIC's own demand for `pod`. Reports leave on `planes`.
-  void report_demand(NicContext& nic, std::uint32_t pod, const CoreDemand& demand, PlaneMask planes,
-                     Picoseconds now) {
-    send_report(nic, kLeafTier, pod, demand, planes, now);
+  void report_demand(NicContext& nic, const Sum& sum, PlaneMask planes, Picoseconds now) {
+    send_report(nic, kLeafTier, sum, planes, now);
   }
   void run_timers(NicContext& nic, PlaneMask planes, Picoseconds now);
   // Takes a report or a reply.
@@ -38,7 +45,7 @@ class CoreArbiter {
 
  private:
   // Whose arbiter takes a report: that of a leaf, of its pod, or of the destination pod.
-  enum Tier : std::uint16_t { kLeafTier, kPodTier, kDestinationTier, kTierCount };
+  enum Tier : std::uint8_t { kLeafTier, kPodTier, kDestinationTier, kTierCount };
 
   // The latest of one NIC, leaf or source pod, for one destination pod.
   struct Report {
@@ -48,8 +55,9 @@ class CoreArbiter {
     NicId nic = 0;
     PlaneMask planes = 0;
     Picoseconds time{0};
-    float summed_weight = -1;   // In the latest sum; negative before the first.
-    std::uint32_t number = 0;   // Of its origin's reports, which can be reordered.
+    float summed_weight = -1;  // In the latest sum; negative before the first.
+    std::uint32_t number = 0;  // Of its origin's reports, which can be reordered.
+    bool is_lasting = false;
     bool is_new = true;         // Since the latest sum.
     bool awaits_reply = false;  // To that sum.
 
@@ -90,15 +98,9 @@ class CoreArbiter {
     // Returns the count that is likely when a reply takes effect.
     [[nodiscard]] float record_count(const Profile& profile, float count, Picoseconds now);
   };
-  struct Sum {
-    std::uint32_t pod;
-    CoreDemand demand;
-    bool is_new;  // It has a new report.
-  };
 
   [[nodiscard]] Parent& get_parent(Tier tier, std::uint32_t pod);
-  void send_report(NicContext& nic, Tier tier, std::uint32_t pod, const CoreDemand& demand,
-                   PlaneMask planes, Picoseconds now);
+  void send_report(NicContext& nic, Tier tier, const Sum& sum, PlaneMask planes, Picoseconds now);
   void record_report(const NicContext& nic, const CoreFields& fields, NicId source,
                      PlaneMask planes, std::uint32_t number, Picoseconds now);
   [[nodiscard]] std::vector<Sum> sum_reports(const Profile& profile, Tier tier, Picoseconds now);

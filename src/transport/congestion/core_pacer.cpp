@@ -10,8 +10,8 @@ float get_full_stripe_size(const Profile& profile) {
 }
 
 // The NICs report at the same times of their clocks, so that one pass of the arbiters serves all.
-Picoseconds find_report_time(const Profile& profile, Picoseconds earlier_time) {
-  return (earlier_time / profile.core_report_interval + 1) * profile.core_report_interval;
+Picoseconds find_report_time(Picoseconds interval, Picoseconds earlier_time) {
+  return (earlier_time / interval + 1) * interval;
 }
 
 }  // namespace
@@ -32,7 +32,7 @@ void CorePacer::record_post(NicContext& nic, std::uint32_t index, std::uint32_t 
   flow.is_limited = true;
   if (flow.next_report_time == kNever) {
     flow.last_report_time = now;
-    flow.next_report_time = find_report_time(profile, now);
+    flow.next_report_time = find_report_time(profile.core_report_interval, now);
   }
   if (now >= flow.early_report_time) {
     flow.early_report_time = now + profile.core_report_interval;
@@ -113,6 +113,21 @@ void CorePacer::Flow::set_share(float new_share, Picoseconds now) {
   share = new_share;
 }
 
+// Returns whether the flow's lasting report still holds. It may exceed the reserved rate by the
+// bytes of one interval, since a sample has only a few trains.
+bool CorePacer::Flow::skip_report(const Profile& profile, Picoseconds now) {
+  const float reserved_size =
+      reserved_rate * profile.byte_rate * convert_to_float(now - last_report_time);
+  if (now >= refresh_time || backlog == 0 || is_limited || share < 1 ||
+      sent_size >= 2 * reserved_size) {
+    return false;
+  }
+  sent_size = std::max(sent_size - reserved_size, 0.0F);
+  last_report_time = now;
+  planes = {0, planes[0]};
+  return true;
+}
+
 // With backlogs as the weights, all NICs of the pod finish together.
 CoreDemand CorePacer::Flow::take_demand(const Profile& profile, Picoseconds now) {
   // A shorter sample would be mostly the bucket's burst.
@@ -144,13 +159,30 @@ void CorePacer::send_reports(NicContext& nic, PlaneMask planes, Picoseconds now)
     if (flow.backlog != 0 && now >= flow.expiry_time) {
       flow.set_share(compute_default_share(profile), now);
     }
-    if (flow.next_report_time <= now) {
-      const CoreDemand demand = flow.take_demand(profile, now);
-      flow.next_report_time =
-          demand.weight == 0 ? kNever
-                             : find_report_time(profile, now + profile.core_report_interval / 2);
-      arbiter_.report_demand(nic, pod, demand, planes, now);
+    if (flow.next_report_time > now) {
+      continue;
     }
+    flow.next_report_time =
+        find_report_time(profile.core_report_interval, now + profile.core_report_interval / 2);
+    if (flow.skip_report(profile, now)) {
+      continue;
+    }
+    CoreDemand demand = flow.take_demand(profile, now);
+    if (demand.weight == 0) {
+      flow.next_report_time = kNever;
+    }
+    // A flow whose reservation a lower share has ended makes no other before its refresh time.
+    if (flow.reserved_rate != 0 && flow.share == 1) {
+      flow.refresh_time = now;
+    }
+    // The reservations of all NICs leave room, so they alone lower no share.
+    const float rate = compute_default_share(profile) * 7 / 8;
+    const bool is_lasting = profile.core_refresh_interval > profile.core_report_interval &&
+                            now >= flow.refresh_time && flow.backlog != 0 && flow.share == 1 &&
+                            demand.limited_weight == 0 && demand.unlimited_rate < rate;
+    flow.reserved_rate = is_lasting ? rate : 0;
+    demand.unlimited_rate = std::max(demand.unlimited_rate, flow.reserved_rate);
+    arbiter_.report_demand(nic, {pod, demand, is_lasting}, planes, now);
   }
   arbiter_.run_timers(nic, planes, now);
   apply_levels(profile, now);
@@ -169,7 +201,11 @@ void CorePacer::apply_levels(const Profile& profile, Picoseconds now) {
     }
     Flow& flow = flows_[reply->pod];
     flow.level = reply->level;
-    flow.expiry_time = now + CoreArbiter::get_level_lifetime(profile);
+    if (flow.reserved_rate != 0 && now >= flow.refresh_time) {
+      flow.refresh_time = find_report_time(profile.core_refresh_interval, now);
+    }
+    flow.expiry_time = (flow.reserved_rate != 0 ? flow.refresh_time : now) +
+                       CoreArbiter::get_level_lifetime(profile);
     if (reply->demand.weight != 0) {
       // The first report could not know the minimum weight.
       flow.set_share(

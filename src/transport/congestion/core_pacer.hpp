@@ -77,6 +77,9 @@ class CorePacer {
     Picoseconds last_report_time{0};
     Picoseconds next_report_time = kNever;
     Picoseconds early_report_time{0};  // No report is brought forward before this time.
+    // The rate in its latest report, if that was a lasting one; otherwise 0.
+    float reserved_rate = 0;
+    Picoseconds refresh_time{0};  // Until then, no report is due while it stays below that rate.
     CoreLevel level{};
     Picoseconds expiry_time{0};  // Of `level`.
 
@@ -86,13 +89,14 @@ class CorePacer {
     // `size` is in bytes at the rate of all ports, and is negative for a refund.
     void charge_bucket(const Profile& profile, float size, Picoseconds now);
     void set_share(float new_share, Picoseconds now);
+    [[nodiscard]] bool skip_report(const Profile& profile, Picoseconds now);
     [[nodiscard]] CoreDemand take_demand(const Profile& profile, Picoseconds now);
 
     template <typename Archive>
     void visit_state(Archive& archive) {
       archive(next_send_time, share, stripe_number, virtual_time, waiting, backlog, peak_backlog,
               sent_size, planes, is_limited, last_report_time, next_report_time, early_report_time,
-              level, expiry_time);
+              reserved_rate, refresh_time, level, expiry_time);
     }
   };
 

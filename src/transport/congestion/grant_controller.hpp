@@ -30,9 +30,13 @@ class GrantController : public ControllerBase<GrantPacer> {
 
   // The last senders of an incast end with high grants. A deep buffer would hold their whole bursts
   // in the next one, and the others would stall behind those.
-  void resume_connection(const Profile& profile, std::uint32_t index, Picoseconds now) {
+  void resume_connection(const Profile& profile, std::uint32_t index, std::uint32_t fan_in,
+                         Picoseconds now) {
     window_credits_[index] = 0;
     GrantPacer& pacer = get_state(index);
+    if (fan_in != 0) [[unlikely]] {
+      pacer.apply_fan_in(profile, fan_in, now);
+    }
     if (!max_divisors_.empty() && pacer.get_idle_time(now) > profile.drain_time) {
       const CompactNumber max_divisor = std::exchange(max_divisors_[index], {});
       pacer.set_grant_divisor({std::max(max_divisor.bits, pacer.get_grant_divisor().bits)});

@@ -52,11 +52,6 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
                                            Picoseconds now) {
   const bool was_scheduled = is_scheduled_ != 0;
   is_scheduled_ = has_credit_ = is_grant_final_ = 0;
-  // The grants of an earlier burst would skew this one for a whole round trip.
-  if (transmission.start_divisor != 0) [[unlikely]] {
-    set_grant_divisor(CompactNumber::encode(
-        std::max(transmission.start_divisor, transmission.is_starting ? 1 : get_divisor())));
-  }
   if (divisor_bits_ == 0) {
     next_send_time_ = now - profile.round_trip;
     return {};
@@ -64,9 +59,12 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
   const float round_trip = convert_to_float(profile.round_trip);
   const float byte_time = get_divisor() / profile.byte_rate;
   const float packet_time = byte_time * static_cast<float>(profile.config.mtu + kHeaderSize);
+  // The credit of a connection that waits for its NIC's other peers never leaves as one burst.
+  const float wait_credit = round_trip * (transmission.is_chained ? 1 : kMinCredit);
   const float max_credit = std::max(
-      std::min(round_trip * (transmission.is_chained ? 1 : kMinCredit),
-               convert_to_float(profile.drain_time)),
+      transmission.is_chained || transmission.is_receiver_bound
+          ? std::min(wait_credit, convert_to_float(profile.drain_time))
+          : wait_credit,
       static_cast<float>(transmission.turn_stripe_count * profile.stripe_size) * packet_time -
           kMaxStripeInterval * round_trip);
   const float wait = convert_to_float(now - next_send_time_);
@@ -91,8 +89,23 @@ GrantUsage GrantPacer::record_transmission(const Profile& profile, const Transmi
                                     packet_time <
                                 3 * round_trip;
   // The receiver gives a released share to the others, and would offer this sender one too.
-  is_grant_final_ = is_finishing && has_shallow_buffers(profile) ? 1 : 0;
+  // A near one answers a burst before it has heard from its far senders.
+  is_grant_final_ =
+      ((is_finishing && transmission.is_receiver_bound) || transmission.is_fan_in_start) &&
+              has_shallow_buffers(profile)
+          ? 1
+          : 0;
   return {.is_limited = has_credit_ == 0, .is_finishing = is_finishing};
+}
+
+// With deeper buffers the first grant comes in time. The senders' credits fill half of the buffer.
+void GrantPacer::apply_fan_in(const Profile& profile, std::uint32_t fan_in, Picoseconds now) {
+  constexpr float kMargin = 1.015F;  // For the ACKs.
+  if (has_shallow_buffers(profile)) {
+    set_grant_divisor(
+        CompactNumber::encode(fan_in == 1 ? 1 : kMargin * static_cast<float>(fan_in)));
+    next_send_time_ = now - profile.drain_time / 2;
+  }
 }
 
 bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feedback,

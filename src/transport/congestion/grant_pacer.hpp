@@ -28,6 +28,8 @@ class GrantPacer {
                                     Picoseconds now) const;
   [[nodiscard]] GrantUsage record_transmission(const Profile& profile,
                                                const Transmission& transmission, Picoseconds now);
+  // The connection begins a burst, as one of `fan_in` equal senders of its receiver.
+  void apply_fan_in(const Profile& profile, std::uint32_t fan_in, Picoseconds now);
   // Returns whether the connection may send much earlier than before.
   bool handle_feedback(NicContext& nic, const CongestionFeedback& feedback, Picoseconds now);
 

@@ -16,6 +16,16 @@ float compute_phase(std::uint32_t from, std::uint32_t to, std::uint32_t count) {
          static_cast<float>(std::max(count - 1, 1U));
 }
 
+// A write to another pod should end two further round trips before the rest of a NIC's `size_sum`
+// bytes: one for its ACK, and one for a retransmission. A steep weight causes trims, which cost
+// more than it gains where those round trips exceed the NIC's whole time.
+float compute_far_factor(const Profile& profile, float size_sum) {
+  constexpr float kMaxFactor = 1.35F;
+  const float lead_size = 2 * profile.byte_rate *
+                          convert_to_float(profile.round_trip - profile.pod_profile->round_trip);
+  return lead_size < size_sum ? std::min(size_sum / (size_sum - lead_size), kMaxFactor) : 1;
+}
+
 }  // namespace
 
 void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t index,
@@ -57,7 +67,11 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
                              ? std::min(entry.posted_size.decode() + wire_size, 2 * entry.backlog)
                              : std::min(entry.posted_size.decode(), unacknowledged_size);
   const bool continues_chain = entry.has_successor;
-  const float chain_size = record_chain(entry, request.successor_count, wire_size);
+  // The bursts of longer writes would overflow a receiver that the NIC's other traffic fills.
+  constexpr float kMaxChainedBufferCount = 1.5F;
+  const bool is_short = wire_size <= kMaxChainedBufferCount * profile.byte_rate *
+                                         convert_to_float(profile.drain_time);
+  const float chain_size = record_chain(entry, is_short ? request.successor_count : 0, wire_size);
   entry.posted_size = CompactNumber::encode(
       std::min(std::max({entry.backlog, min_size, kept_size, chain_size}), profile.max_weight));
   const float earlier_weight =
@@ -74,6 +88,11 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
                                          (entry.is_chained && !continues_chain)));
   collective_.max_count = std::max(collective_.max_count, shares_.get_count());
   collective_.max_size_sum = std::max(collective_.max_size_sum, shares_.get_size_sum());
+  if (profile.pod_profile != nullptr) {
+    collective_.far_factor = compute_far_factor(profile, collective_.max_size_sum);
+    entry.is_far = hint.group_size == 0 && !entry.is_chained &&
+                   profile.topology->get_distance(source, request.destination) == Distance::kFabric;
+  }
   if (hint.group_size != 0) {
     collective_.interval = std::max(collective_.interval, compute_interval(entry));
     if (collective_.unposted_count == 0 && collective_.posting_turn_count != 0) {
@@ -217,6 +236,9 @@ void Scheduler::update_share(Entry& entry, bool is_peer_full) {
     const float backlog_sum = std::max(static_cast<float>(backlog_sum_), 1.0F);
     const float excess = entry.backlog - 2 * kMaxStripeSize * entry.packet_size.decode();
     size = std::clamp(excess / backlog_sum * collective_.max_size_sum, size, 4 * size);
+  }
+  if (entry.is_far) [[unlikely]] {
+    size *= collective_.far_factor;
   }
   shares_.set_size(entry.share, size,
                    entry.share.is_high_priority ? Priority::kHigh : Priority::kNormal,

@@ -101,7 +101,11 @@ class Scheduler {
     constexpr std::int64_t kRampRoundTripCount = 64;
     const Picoseconds age = time_since_post_ + profile.round_trip;
     const Picoseconds ramp_time = kRampRoundTripCount * profile.round_trip;
-    const CompactNumber size = entries_[index].posted_size;
+    CompactNumber size = entries_[index].posted_size;
+    if (entries_[index].is_far) [[unlikely]] {
+      size = CompactNumber::encode(
+          std::min(size.decode() * collective_.far_factor, profile.max_weight));
+    }
     if (age >= ramp_time || collective_.start_time != 0) {
       return size;
     }
@@ -118,15 +122,6 @@ class Scheduler {
                ? std::max(share * profile.bandwidth_delay_product / 2,
                           profile.max_window * entry.share.size.decode() / shares_.get_size_sum())
                : share * profile.max_window;
-  }
-  // The line rate over a rate that overloads no receiver if all NICs have as many peers. A heavy
-  // write often goes to a hot receiver, but may not, so it keeps a third of its own share.
-  [[nodiscard]] float compute_equal_divisor(std::uint32_t index) const {
-    constexpr float kMargin = 1.04F;  // For the ACKs, and for senders that start apart.
-    constexpr float kMaxStretch = 3;
-    return std::min(kMargin * static_cast<float>(collective_.max_count),
-                    kMaxStretch * collective_.max_size_sum /
-                        std::max(static_cast<float>(get_active_size(index)), 1.0F));
   }
   // The most connections with a backlog since the NIC had none, or began an all-to-all.
   [[nodiscard]] std::uint32_t get_peak_count() const { return collective_.max_count; }
@@ -149,6 +144,12 @@ class Scheduler {
   // Whether the chain of its latest write continues.
   [[nodiscard]] bool has_successor(std::uint32_t index) const {
     return entries_[index].has_successor;
+  }
+  // Whether its receiver must reserve its share up to its last packet. The near senders would take
+  // the share of a far one long before that.
+  [[nodiscard]] bool keeps_share(std::uint32_t index) const {
+    return entries_[index].has_successor ||
+           (entries_[index].is_far && collective_.far_factor > 1 && shares_.get_count() > 1);
   }
   // Connections that are not in the state kIdle.
   [[nodiscard]] std::uint32_t get_scheduled_count() const { return scheduled_count_; }
@@ -191,6 +192,7 @@ class Scheduler {
     // interval of the turns. `share` has only the backlog, so that a pause changes no other weight.
     bool is_chained : 1 = false;
     bool has_successor : 1 = false;
+    bool is_far : 1 = false;  // Its latest write goes to another pod, and has no all-to-all hint.
   };
 
   // The all-to-all whose writes are being posted.
@@ -202,6 +204,7 @@ class Scheduler {
     std::uint32_t max_count = 0;           // Of connections with a backlog, like `max_size_sum`.
     float interval = 0;      // The longest of its connections: the virtual time of a round.
     float max_size_sum = 0;  // Of all connections, at a post since `start_time`.
+    float far_factor = 1;    // Of the weight of a far connection.
     bool is_paced = false;  // By oversubscribed uplinks, where a steady rate needs the exact order.
     bool is_first = false;  // Since the NIC was idle. Only that one defers heavier connections.
   };

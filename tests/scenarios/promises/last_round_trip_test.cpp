@@ -65,5 +65,22 @@ TEST(LastRoundTripTest, SkewedAllToAllOnLongLinksOverloadsNoReceiver) {
   EXPECT_EQ(record.totals.counters.retransmitted_packets, 0);
 }
 
+// No receiver is overloaded, so a heavy write must not start at an equal share of its NIC.
+TEST(LastRoundTripTest, HeavyWriteBesideLightOnesOnLongLinksStartsAtItsShare) {
+  const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
+    fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, link_delay = "50us" }
+    traffic = [{ pattern = "ring", size = "10MB" }, { pattern = "all-to-all", size = "50kB" }])"));
+  EXPECT_LE(find_slowest_write(record), 120us + 420us);
+}
+
+// The ring's write follows one with a fan-in on its connection, and must not keep that one's rate.
+TEST(LastRoundTripTest, WriteWithoutAFanInRestoresTheLineRate) {
+  const fuzz::RunRecord record = fuzz::record_run(parse_scenario(R"(
+    fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, link_delay = "50us" }
+    traffic = [{ pattern = "all-to-all", size = "400kB", skew = 0.01 },
+               { pattern = "ring", size = "4MB" }])"));
+  EXPECT_LE(find_slowest_write(record), 120us + 420us);
+}
+
 }  // namespace
 }  // namespace spray::promises

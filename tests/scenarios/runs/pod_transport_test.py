@@ -15,6 +15,7 @@ cores = 1
 core_link_delay = "25us"
 """
 RING = '[[traffic]]\npattern = "ring"\nsize = "16MiB"\nplacement = "random"\n'
+POD_ALL_TO_ALL = '[[traffic]]\npattern = "all-to-all"\nsize = "256KiB"\nscope = "pod"\n'
 LIST = '[[traffic]]\npattern = "list"\nfile = "writes.csv"\n'
 
 
@@ -32,7 +33,7 @@ def get_retransmitted_share(summary: Any) -> float:
     return float(summary["packets"]["retransmitted"] / summary["packets"]["data"])
 
 
-class PodTransportTest(CliTestCase):
+class PodTestCase(CliTestCase):
     def run_job(self, text: str, *assignments: str) -> Any:
         self.write_file("job.toml", FABRIC + text)
         options = [f"--set={assignment}" for assignment in assignments]
@@ -43,6 +44,8 @@ class PodTransportTest(CliTestCase):
         rows = [f"{source},{destination},{size},0\n" for source, destination in pairs]
         self.write_file("writes.csv", "src,dst,bytes,start_ns\n" + "".join(rows))
 
+
+class PodTransportTest(PodTestCase):
     def test_all_reduce_is_near_its_ideal_time_at_2_and_10_km(self) -> None:
         for delay in ("5us", "25us"):
             for placement in ("contiguous", "random"):
@@ -74,6 +77,10 @@ class PodTransportTest(CliTestCase):
     def test_one_sender_gets_the_cores_that_the_others_leave(self) -> None:
         self.write_list([(5, 21)], 64 << 20)
         self.assertLess(get_slowdown(self.run_job(LIST)), 1.03)
+
+    def test_far_writes_end_with_the_near_ones(self) -> None:
+        summary = self.run_job(POD_ALL_TO_ALL + RING, "traffic.0.size=4MiB", "traffic.1.size=6MiB")
+        self.assertLess(get_slowdown(summary), 1.04)
 
     def test_crashed_arbiters_are_replaced(self) -> None:
         self.write_list([(2, 21)], 256 << 20)
@@ -149,3 +156,15 @@ class PodTransportTest(CliTestCase):
                 f"fabric.core_link_delay={delay}",
             )
             self.assertEqual(summary["promises"][3]["verdict"], "held", delay)
+
+
+class SlowCoreArbiterTest(PodTestCase):
+    def test_reports_cost_the_arbiters_little_while_the_cores_have_room(self) -> None:
+        # Reports in every interval would take 2% of the first NIC's port.
+        assignments = ["fabric.hosts=256", "fabric.nics_per_leaf=64", "fabric.planes=1"]
+        assignments += ["fabric.core_link_delay=5us", "traffic.1.size=3MiB"]
+        self.assertLess(get_slowdown(self.run_job(POD_ALL_TO_ALL + RING, *assignments)), 1.025)
+
+        late_ring = RING.replace("16MiB", "24MiB") + 'start = "500us"\n'
+        summary = self.run_job(POD_ALL_TO_ALL + RING + late_ring, *assignments)
+        self.assertLess(get_retransmitted_share(summary), 0.01)

@@ -98,8 +98,9 @@ TEST_F(ContractTest, SendsDeferredAcknowledgementsWithoutAnotherCall) {
 TEST_F(ContractTest, HighPriorityKeepsThePostingOrderAndImpliesNoImmediate) {
   std::array writes{make_prefix_write(0, 100'000, 1), make_prefix_write(100'000, 10, 2),
                     make_prefix_write(200'000, 10, 3)};
+  writes[0].flags |= SPRAY_WRITE_SUCCESSORS(SPRAY_MAX_HINT_COUNT);
   writes[1].flags = SPRAY_WRITE_HIGH_PRIORITY | SPRAY_WRITE_ROUND(SPRAY_MAX_ROUND);
-  writes[2].flags |= SPRAY_WRITE_HIGH_PRIORITY | SPRAY_WRITE_SUCCESSORS(SPRAY_MAX_ROUND);
+  writes[2].flags |= SPRAY_WRITE_HIGH_PRIORITY | SPRAY_WRITE_FAN_IN(SPRAY_MAX_HINT_COUNT);
 
   sender_.endpoint.post_writes(writes);
 
