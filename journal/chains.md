@@ -49,3 +49,29 @@ Without any credit on fabrics that do not trim, 30 oversubscribed rings took 0.9
 - **Ending a chain sooner never hurts.** The other traffic can have successors too. A permutation on which an all-to-all depended ended at 907 us instead of 324, and the step took 8% longer.
 - **A lower queue target makes room for the bursts.** It changed nothing. The multiple rose in each pause, because the load was below 1.
 - **Chains of writes above two BDP should have no hint,** since their pauses are short. A short chain then starved a long one, by up to 7%. The hint gains about nothing for them, and the worst of 120 runs lost 11%.
+
+## Long writes have no hint after all
+
+On 473 rings beside other traffic (`survey_healthy.py`, family `chains`), the time with the hint over that without depends on the write's size in port buffers:
+
+| Buffers | 1/4 | 1/2 | 1 | 2 | 4 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Geometric mean | 0.950 | 0.963 | 0.993 | 1.006 | 1.024 |
+| Over 1.03 | 3 of 82 | 7 of 79 | 22 of 90 | 14 of 61 | 16 of 43 |
+
+The receiver reserves the chain's mean load, so each burst exceeds its capacity. A buffer absorbs a short burst. A long one is trimmed or dropped, and the whole ring waits.
+
+| For writes above 1.25 buffers | Mean | Worst | Over 1.03 |
+| --- | ---: | ---: | ---: |
+| The hint | 0.978 | 1.16 | 66 |
+| No hint (chosen, at 1.5) | 0.977 | 1.14 | 37 |
+| The hint without its weight | 0.980 | 1.22 | 54 |
+| A weight of at most 8 buffers | 0.976 | 1.20 | 60 |
+| No hint while the NIC has other traffic | 0.979 | 1.14 | 65 |
+
+Without the reserved mean load, or with twice of it, 64 and 81 jobs are over 1.03. The price of the choice is a ring alone at 4:1, which gains 1.3% on average instead of 3.2%.
+
+The losses that remain have one cause: a hinted chain outweighs a write whose successors the transport does not know, such as a block that another waits for, or a long ring.
+Without any hint, 25 of 200 jobs are over 1% slower than 0.3.0 as well, and 6 over 3%.
+
+Ring collectives in graphs get the hint from `GraphLayout::count_later_rounds`. Trees and pipelined broadcasts have none.

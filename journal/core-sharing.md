@@ -53,6 +53,38 @@ and one NIC cannot take the reports of 131,072.
 - A level was applied to a weight that had grown twentyfold since its report: 8% trims. A reply now echoes the weight.
 - A stripe that was charged at a tiny share kept its debt when the share rose: 2.05 of ideal.
 
+## The arbiters' ports
+
+campus.toml at full size took 1.150 of its ideal time, with a p99 below it. Every late write was from or to the first NIC of a pod. The interval allowed the reports 1/16 of its ports, in a job whose ports are the bottleneck.
+The same load on the leaves' arbiters, 2.7% with 256 NICs, explains the 1.026 at 2,048 hosts.
+
+The cores of that job are a third full, so the reports change nothing. A flow below the share that every NIC could have now reserves 7/8 of that share, and stays silent until the next refresh or an unsolicited cut.
+Sums also wait for twice the time that one round of reports takes. On 2,048 NICs in leaves of 256, without faults, the step fell from 1.023 to 1.010. With the refresh forced to 32 intervals, 120 small random jobs kept their mean (0.994) and their worst.
+
+Not chosen: reporting the measured rate instead of a reservation, since a stale rate hides an overload; a longer interval for all, which slows jobs that the cores bound; and rotating the role, which brings a dead host back into it.
+
+## Far peers first
+
+A far write that ends with the near ones completes a round trip after them. The step over its ideal time for a ring beside an all-to-all, at core links of 5, 25 and 125 us:
+
+| Weight of the far write, at both ends | 5 | 25 | 125 | campus.toml, 2,048 NICs |
+| --- | ---: | ---: | ---: | ---: |
+| 1 | 1.034 | 1.138 | 1.659 | 1.016 |
+| 2 | 1.019 | 1.030 | 1.903 | |
+| 1.3, and its share is not released early | 1.016 | 1.092 | 1.996 | |
+| ... and the receiver's loop keeps the pod's round trip beside few far bytes | 1.013 | 1.017 | 1.475 | 1.032 |
+| What ends it two round trips early, at most 1.35; no early release (chosen) | 1.008 | 1.065 | 1.659 | |
+
+The earlier attempt failed because the far write released its share one of its own round trips early, and the near senders took it within one of theirs.
+On 46 random jobs of that kind the chosen weight takes 0.933 of the earlier time (worst 1.05), and 0.951 (1.16) with the early release. The faster loop changed nothing there, and cost one incast 43%, so it is removed.
+A constant weight, which also turned off the ring's catching up, gave campus.toml eight times the trims.
+
+## Tight all-reduces
+
+16 hosts of 8 NICs at 25 us take 1.226 of the ideal time: the chain needs 1,856 us, and the cores 1,627. A fluid model of that ring, in which the cores are shared equally with no delay and no queue, takes 2,053 us, or 1.106.
+No sharing of rates therefore reaches 1.10. Serving whole writes at the line rate, oldest round first, takes 1.054 in the model. That needs a slot for each write from one arbiter of the pod, and is not built.
+A bucket of 2, 3 or 5 drain times gives 1.140, 1.333 and 1.568. Two drain times cost 17 random all-reduces 2% on average and 21% at worst, so the credit stays at 1.25.
+
 ## Not done
 
 - The first round trip of an overload from several pods is trimmed: 39% and more at 50 km.

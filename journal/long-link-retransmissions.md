@@ -48,3 +48,28 @@ The second row is why an earlier attempt failed: the heavy writes sped up as the
 On 45 new seeds, skewed all-to-alls take 0.87 of the earlier time, and retransmit 3% instead of 15%. Independent random sizes take 0.997, windows 0.996, and either beside a permutation 1.009.
 **This is a trade-off.** Where no receiver is hot, a heavy write is slowed for nothing, by up to a round trip: 7 of those 45 jobs lose over 3%, the worst 46%, and the worst of 45 others 71%. The bound of a third of the write's share limits that.
 Exempting a write with most of its NIC's bytes did not help. With a round trip below three buffers the rule gains 0.5% for skew and loses 1 to 5% for random sizes, so it is off there.
+
+## The equal start needs a hint
+
+`bench/transport/survey_healthy.py 0.3.0 long-links` showed that the trade-off was worse than recorded: of 210 jobs, 55 were over 1% slower than 0.3.0, 38 over 3%, and the worst 35%.
+The cause is missing information. A sender with one heavy write sees the same backlog whether its receiver is hot or not, and no packet can tell it within a round trip. Any rule that slows the first case slows the second.
+The application does know: an MoE dispatch gathers all counts first. So a write can now name its fan-in, and nothing else starts slowly.
+
+Geometric mean, worst ratio to 0.3.0, and jobs over 1.03. The first block has 180 jobs without incasts, the second 210.
+
+| Design | Mean | Worst | Over 1.03 |
+| --- | ---: | ---: | ---: |
+| The equal start | 0.946 | 1.45 | 49 |
+| No equal start; A, B and C | 0.984 | 1.22 | 20 |
+| None of them | 0.999 | 1.22 | 4 |
+| The hint; A, B and C | 0.938 | 1.86 | 36 |
+| ... and an unhinted write on the connection cancels it, and wide jitter withholds it | 0.928 | 1.22 | 21 |
+| The equal start | 0.934 | 1.35 | 38 |
+| The hint, no B; C only with a hint or a single peer, A only with a hint | 0.920 | 1.06 | 4 |
+| ... A with a single peer too | 0.906 | 1.06 | 3 |
+| ... half a buffer of first credit, and a margin of 1.5% instead of 4% (chosen) | 0.903 | 1.06 | 2 |
+
+B was needed only for the dispatch, which the hint now starts. A and C pay where the receiver bounds the rate, and cost where the NIC's other peers do.
+What is lost: a skewed exchange from a list, a graph or a size range has no hint, and takes as long as in 0.3.0.
+
+Wrong guess: a fan-in concerns only its own write. A permutation's write behind it on the same connection kept the low rate for a round trip, which was the 1.86.

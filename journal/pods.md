@@ -24,7 +24,7 @@ The transport's routes, and the suspects' `ComponentIndex`, still have their own
 - The engine equals the oracle on random pod fabrics, also through moves between partitions, injections and workers. It did at the first run.
 - Seven shipped two-tier scenarios have byte-identical outputs.
 - The main job at 16 hosts took 2.4% more instructions, of which 2.1% were the suspects' join of routes with six links.
-- uet-htsim's single flow takes 176.2 us on both, where two tiers had needed a fitted link delay. [The table](../docs/transport-results.md#three-tiers) has the rest.
+- uet-htsim's single flow takes 176.2 us on both, where two tiers had needed a fitted link delay. [The table](../docs/pods.md#validation) has the rest.
 
 ## Failed: a faster cut on drops
 
