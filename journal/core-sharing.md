@@ -75,7 +75,7 @@ A far write that ends with the near ones completes a round trip after them. The 
 | ... and the receiver's loop keeps the pod's round trip beside few far bytes | 1.013 | 1.017 | 1.475 | 1.032 |
 | What ends it two round trips early, at most 1.35; no early release (chosen) | 1.008 | 1.065 | 1.659 | |
 
-The earlier attempt failed because the far write released its share one of its own round trips early, and the near senders took it within one of theirs.
+The earlier attempt probably failed because the far write released its share one of its own round trips early, and the near senders took it within one of theirs.
 On 46 random jobs of that kind the chosen weight takes 0.933 of the earlier time (worst 1.05), and 0.951 (1.16) with the early release. The faster loop changed nothing there, and cost one incast 43%, so it is removed.
 A constant weight, which also turned off the ring's catching up, gave campus.toml eight times the trims.
 

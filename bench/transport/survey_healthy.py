@@ -55,7 +55,7 @@ def draw_chain_job(generator: random.Random, seed: int) -> tuple[str, str]:
     size = int(total_size * 0.25 * 8 ** generator.random())
     all_to_all = f'pattern = "all-to-all"\nsize = {size // 7}\ngroup_size = 8\nplacement = "random"\n'
     permutation = f'pattern = "permutation"\nsize = {size}\n'
-    jobs = {
+    jobs: dict[str, list[str]] = {
         "ring": [],
         "ring, all-to-all": [all_to_all],
         "ring, permutation": [permutation],

@@ -664,7 +664,6 @@ void Sender::record_transmission(const NicContext& nic, std::uint32_t connection
                                  PacketHeader& header, float wire_size, const Route& route,
                                  std::uint32_t new_stripe_count,
                                  const SendOpportunity& opportunity) {
-  const Profile& profile = *nic.profile;
   SendConnection& connection = connections_[connection_index];
   wire_size *= static_cast<float>(std::max(new_stripe_count, 1U));
   if (!connection.writes.has_unsent_packets()) {

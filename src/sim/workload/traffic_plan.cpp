@@ -334,9 +334,9 @@ std::uint16_t TrafficPlan::get_fan_in(const PlannedWrite& write) const {
   const std::uint32_t port_count =
       fabric.nic_ports == NicPorts::kAllPlanes ? fabric.plane_count : 1;
   // Writes whose starts are far apart do not arrive at once.
-  const Picoseconds arrival_time = convert_to_duration(
-      static_cast<double>(write.size) * (group.size - 1) * 8e12 /
-      (static_cast<double>(fabric.link_rate.get_bits_per_second()) * port_count));
+  const std::chrono::duration<double> arrival_time{
+      8.0 * static_cast<double>(write.size) * (group.size - 1) /
+      (static_cast<double>(fabric.link_rate.get_bits_per_second()) * port_count)};
   const Picoseconds spread = config.jitter + config.compute.max - config.compute.min;
   return static_cast<std::uint16_t>(
       arrival_time < 2 * spread ? 0 : std::min(group.size - 1, transport::kMaxFanIn));

@@ -49,7 +49,6 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
     }
     collective_.unposted_count = unposted_count;
   }
-
   const std::uint32_t packet_count = profile.count_packets(request.size);
   const float total_packet_count =
       entry.backlog / entry.packet_size.decode() + static_cast<float>(packet_count);
@@ -67,11 +66,7 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
                              ? std::min(entry.posted_size.decode() + wire_size, 2 * entry.backlog)
                              : std::min(entry.posted_size.decode(), unacknowledged_size);
   const bool continues_chain = entry.has_successor;
-  // The bursts of longer writes would overflow a receiver that the NIC's other traffic fills.
-  constexpr float kMaxChainedBufferCount = 1.5F;
-  const bool is_short = wire_size <= kMaxChainedBufferCount * profile.byte_rate *
-                                         convert_to_float(profile.drain_time);
-  const float chain_size = record_chain(entry, is_short ? request.successor_count : 0, wire_size);
+  const float chain_size = record_chain(profile, entry, request.successor_count, wire_size);
   entry.posted_size = CompactNumber::encode(
       std::min(std::max({entry.backlog, min_size, kept_size, chain_size}), profile.max_weight));
   const float earlier_weight =
@@ -90,8 +85,8 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
   collective_.max_size_sum = std::max(collective_.max_size_sum, shares_.get_size_sum());
   if (profile.pod_profile != nullptr) {
     collective_.far_factor = compute_far_factor(profile, collective_.max_size_sum);
-    entry.is_far = hint.group_size == 0 && !entry.is_chained &&
-                   profile.topology->get_distance(source, request.destination) == Distance::kFabric;
+    const Distance distance = profile.topology->get_distance(source, request.destination);
+    entry.is_far = distance == Distance::kFabric && hint.group_size == 0 && !entry.is_chained;
   }
   if (hint.group_size != 0) {
     collective_.interval = std::max(collective_.interval, compute_interval(entry));
@@ -128,7 +123,13 @@ void Scheduler::add_write(const Profile& profile, NicId source, std::uint32_t in
 }
 
 // Returns the least posted size for the chain of a write of `wire_size` bytes, or 0 if it has none.
-float Scheduler::record_chain(Entry& entry, std::uint32_t successor_count, float wire_size) {
+float Scheduler::record_chain(const Profile& profile, Entry& entry, std::uint32_t successor_count,
+                              float wire_size) {
+  // The bursts of longer writes would overflow a receiver that other traffic fills.
+  constexpr float kMaxBufferCount = 1.5F;
+  if (wire_size > kMaxBufferCount * profile.byte_rate * convert_to_float(profile.drain_time)) {
+    successor_count = 0;
+  }
   const float earlier_size = entry.has_successor ? entry.posted_size.decode() : 0;
   entry.is_chained = entry.has_successor || successor_count != 0;
   entry.has_successor = successor_count != 0;

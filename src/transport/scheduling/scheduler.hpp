@@ -214,8 +214,8 @@ class Scheduler {
     entry.backlog = backlog;
   }
   [[nodiscard]] float compute_kept_size(const Entry& entry, float wire_size, bool has_hint) const;
-  [[nodiscard]] static float record_chain(Entry& entry, std::uint32_t successor_count,
-                                          float wire_size);
+  [[nodiscard]] static float record_chain(const Profile& profile, Entry& entry,
+                                          std::uint32_t successor_count, float wire_size);
   void queue_with_credit(std::uint32_t index, float max_turn_count);
   void update_share(Entry& entry, bool is_peer_full = false);
   [[nodiscard]] bool is_deferred(const Entry& entry) const;
