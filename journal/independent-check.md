@@ -117,3 +117,59 @@ A later checker, a model that wrote none of these, used throwaway generators wit
 | Two known issues have other seeds | As strict: the four seeds of consecutive failures are now an ordinary test |
 
 Wrong guesses: the executor and the packs looked riskiest, and gave no wrong time or byte. A third of the first runs crashed, in a copied binary that had an uncommitted experiment.
+
+## The NCCL plug-in, PyTorch, quorums and resumed forecasts
+
+A third checker, a model that wrote none of the product, added the checks `nccl_*`, `torch_*`, `*_burst_*`, `takeover_survivors` and `takeover_quorums`, and gave the older ones pods, pipelined rounds and interrupted forecasts.
+The counts of the final code are in [tests/checker](../tests/checker/README.md#results).
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How to judge LL and LL128 | Count torn lines in the client; record what a polling thread has read | The record: the thread's copy must have the sender's hash, so the judge of libfabric's records serves unchanged |
+| How long a communicator lives | One for a job; 48 messages on each channel, then a new one | Short lives. Each job then closes hundreds of endpoints, and that found the only crash |
+| How to show that a peer's end is noticed | A limit on the time; a timeout beyond the checker's own | The timeout of 15 minutes: the check asserts no speed |
+| How to test a quorum | Longer random partitions; one that outlasts the run | The second. Random ones heal before either side can finish |
+
+| Find | State |
+| --- | --- |
+| SIGSEGV in the progress thread while a healthy communicator closed, once in about 4,400 closes: `~GroupEndpoint` left it a null exception to rethrow. The plug-in's own tests close too few | Fixed, with a deterministic test |
+| One step in nine of `incast-tail-loss` takes 3.06 times the fair share, and 2.95 in 0.3.0 | A known issue. On 40 seeds its owner counts 2 such runs, and 1 in 0.3.0 |
+
+| Planted defect, in a copy of the source | Caught by |
+| --- | --- |
+| Polled receives are placed directly | `nccl_ended_ranks`, 2 of 2 seeds |
+| Interface 11 shares one endpoint among communicators | The same, 3 of 3 |
+| A deregistration lets its transfers continue | The same, 1 of 3. It passed all three until the client waited 50 ms between the deregistration and the close |
+| One in 30 sends of a collective has a flipped bit | `torch_ended_ranks`, 2 of 2. At one in 50 of the sends above 70 kB, one seed passed |
+| A failed request counts as a success | **Not caught** by one seed of `torch_ended_ranks`: its jobs still ended with an error. I did not trace which check of the product raised it |
+| A late packet overwrites a later pack's bytes | `udp_burst_network_faults`, 2 of 2; `udp_network_faults`, 2 of 3 |
+| A coordinator finishes without its quorum | `takeover_quorums`, 2 of 6, under the rule that preceded the takeover by half of the workers |
+| A checkpoint omits the core arbiters' reports | `batch_process_faults`, 1 of 2 seeds with pods. With two cores for each spine, as first drawn, it passed |
+| A resumed forecast takes one sample's result for another's | `check_forecast.py`, 1 of 4 |
+
+`takeover_survivors` and the pipelined seeds had no planted defect. They count their replays and pipelined rounds instead.
+
+### The earlier bugs' scripts
+
+The 160 scripts of earlier releases' bugs ran on 36dcae13, and 147 passed unchanged.
+
+| Scripts | Why they fail unchanged | Result |
+| --- | --- | --- |
+| Seven of the provider | [The default policy changed](failure-policy.md#released-behaviour-that-has-changed) | Each passes with its variable |
+| `tests-die-of-sighup` | It names a test by its former directory | It passes with the new one |
+| `finished-resume-leaves-workers` | Its `strace` filter has a path, which the store now passes relative to the output directory | It passes with that path |
+| `busbw-decays-along-chain` | An AICB import is now one graph, and has no block for each layer | It passes on the blocks that 0.3.0 imports |
+| `known-B7-gray-link-in-use` | Long writes keep a NIC link that drops 2%, [by design](coverage-of-replaced-tests.md#the-gray-nic-link) | Fails |
+| `link-down-uneven-all-to-all` | [The exact pace test](verdict-records.md#the-end-of-an-all-to-all) finds a miss of P3 in one of five seeds | Fails; a known issue |
+| `incast-tail-loss` | See above | Fails; a known issue |
+
+### Changed tests
+
+| Change | Review |
+| --- | --- |
+| Two equal sides of a partition may both finish | A changed rule. The test now also requires a confirmed fault and equal files on both sides |
+| The pacer's test is split at its rule's sender count; a timer's test turns tail parity off | As strict |
+| Four expected failures became ordinary tests | The same seeds and limits |
+| Lone packets beside eight long writes: the slowest within 30.9 us, in place of the p99 within 30 | Less strict on the p99, by 3%. The job's fair share is 10.3 us, not 10 |
+
+Wrong guess: the first pipelined seeds passed `--pipelining on` to a scenario with dependent traffic, which is never pipelined. They passed, and tested nothing, until the check counted the rounds.

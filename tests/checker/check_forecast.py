@@ -28,6 +28,11 @@ INTERRUPTION_COUNT = 5
 INTERRUPTED_STATUS = 3
 PROCESS_OPTIONS = (["--threads=3"], ["--threads=1"], ["--workers=2", "--threads=1"])
 PART_KEYS = ("ideal_lost_ns", "transport_lost_ns", "restart_lost_ns")
+GRAPH_PATTERNS: tuple[Table, ...] = (
+    {"pattern": "all-reduce", "size": "512KiB", "algorithm": "tree"},
+    {"pattern": "all-reduce", "size": "512KiB", "channels": 2},
+    {"pattern": "broadcast", "size": "1MiB"},
+)
 # With the number of such targets, per NIC of the fabric.
 FAULT_TYPES: tuple[tuple[Table, float], ...] = (
     ({"target": "nic-link", "kind": "down"}, 4),
@@ -56,7 +61,8 @@ def draw_scenario(seed: int, period_ns: int) -> Table:
         {"pattern": "all-reduce", "size": "512KiB"},
         {"pattern": "incast", "size": "256KiB", "senders": 10},
     )
-    traffic = [{"name": "first", "jitter": choose(("0us", "20us")), **choose(patterns)}]
+    first_patterns = GRAPH_PATTERNS if seed % 4 == 3 else patterns
+    traffic = [{"name": "first", "jitter": choose(("0us", "20us")), **choose(first_patterns)}]
     if generator.random() < 0.4:
         schedules: tuple[Table, ...] = ({"after": "first"}, {"every": 7}, {})
         traffic.append(choose(patterns) | choose(schedules))
