@@ -36,45 +36,6 @@ double compute_log_binomial(std::size_t count, std::size_t chosen_count) {
   return sum;
 }
 
-// Whether so few NICs are on the routes of all events that they explain those as well as
-// their plane or leaf. `links` are the ascending sites of its NICs.
-bool has_small_cover(const ObservationTable& table, const Hypothesis& hypothesis,
-                     std::span<const SiteId> links) {
-  constexpr std::size_t kMaxEventCount = 256;  // With more, the links' rates decide.
-  if (hypothesis.events.size() > kMaxEventCount) {
-    return false;
-  }
-  std::set<NicId> cover;
-  const auto is_covered = [&](const Route& route) {
-    return cover.contains(route.source) || cover.contains(route.destination);
-  };
-  while (true) {
-    std::map<NicId, std::size_t> counts;
-    for (const EventId id : hypothesis.events) {
-      if (const Route& route = table.get_events()[id].route; !is_covered(route)) {
-        for (const NicId nic : {route.source, route.destination}) {
-          if (std::ranges::binary_search(links, table.get_components().get_nic_site(nic))) {
-            ++counts[nic];
-          }
-        }
-      }
-    }
-    if (counts.empty()) {
-      break;
-    }
-    cover.insert(std::ranges::max_element(counts, {}, [](const auto& entry) {
-                   return entry.second;
-                 })->first);
-  }
-  const std::vector<Route> routes = table.list_unaffected_routes(
-      hypothesis.population, hypothesis.intervals.front().begin, hypothesis.intervals.back().end);
-  const double covered_share = static_cast<double>(std::ranges::count_if(routes, is_covered) + 1) /
-                               static_cast<double>(routes.size() + 1);
-  return -static_cast<double>(hypothesis.events.size()) * compute_log(covered_share) >
-         compute_log_binomial(links.size(), cover.size()) +
-             compute_log(static_cast<double>(links.size()));
-}
-
 using LinkPair = std::pair<SiteId, SiteId>;
 struct PairCounts {
   double events = 0.0;
@@ -230,9 +191,7 @@ std::optional<std::vector<ComponentId>> find_lossy_subset(const ObservationTable
       is_outage && is_reported_signal(signal)
           ? -kConfirmationMargin
           : kMinUniformScores.at(has_whole_nics ? 0 : components.get_depth(site));
-  if ((score >= min_score &&
-       !(components.is_endpoint(links.front()) && has_small_cover(table, hypothesis, links))) ||
-      2 * event_total > packet_total) {
+  if (score >= min_score || 2 * event_total > packet_total) {
     return std::nullopt;
   }
   std::ranges::sort(excesses);

@@ -7,6 +7,7 @@
 namespace spray::suspects {
 namespace {
 
+constexpr double kMaxRateRatio = 4.0;  // Between the routes of one fault.
 constexpr double kMinSurvival = 1 - kMaxProbability;
 // An interval with less than this share of a component's events explains none of them.
 constexpr double kMinEventShare = 0.25;

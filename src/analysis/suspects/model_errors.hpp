@@ -7,8 +7,6 @@
 
 namespace spray::suspects {
 
-inline constexpr double kMaxRateRatio = 4.0;  // Between the routes of one fault.
-
 // A fault's events begin and end at different times on its routes, at different rates, and with
 // other signals too. The model then has further components for the rest. This bounds what each
 // fault of a model can explain if all those errors are in its favor.

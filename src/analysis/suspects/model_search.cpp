@@ -14,7 +14,6 @@ namespace {
 constexpr double kMinImprovement = 0.5;
 constexpr int kMaxRoundCount = 3;
 constexpr std::size_t kMinPortCount = 4;
-constexpr std::ptrdiff_t kMinRestartEndpointCount = 2;
 constexpr std::size_t kMinorIntervalRatio = 3;
 constexpr double kMaxMisfit = 0.7;  // For each event.
 // A parent that alone loses more for each event cannot replace its children.
@@ -69,15 +68,8 @@ ModelSearch::ModelSearch(const ObservationTable& table, std::uint32_t thread_cou
     add_model(get_explainer().explain_events(events, {}).model);
     has_changed = replace_components();
     has_changed |= merge_components();
-    has_changed |= round == 0 && restart_from_switches(events);
   }
   split_spines();
-}
-
-std::vector<ComponentId> ModelSearch::list_rival_parents(ComponentId component) const {
-  const auto [begin, end] = rival_parents_.equal_range(component);
-  const auto parents = std::views::values(std::ranges::subrange(begin, end));
-  return {parents.begin(), parents.end()};
 }
 
 void ModelSearch::add_model(Model model) {
@@ -260,29 +252,6 @@ void ModelSearch::split_spines() {
   }
 }
 
-bool ModelSearch::restart_from_switches(std::span<const EventId> events) {
-  const ComponentIndex& components = table_.get_components();
-  const auto keys = std::views::keys(model_);
-  const std::vector old_components(keys.begin(), keys.end());
-  if (std::ranges::count_if(old_components, [&](ComponentId id) {
-        return components.spans_planes(id) && components.is_endpoint(components.get_site(id));
-      }) < kMinRestartEndpointCount) {
-    return false;
-  }
-  Model old_model;
-  double gain = 0.0;
-  for (const ComponentId component : old_components) {
-    gain -= remove_component(component, old_model);
-  }
-  Explanation switches = get_explainer().explain_events(
-      events, {[&](ComponentId id) {
-        return !components.spans_planes(id) && !components.is_endpoint(components.get_site(id));
-      }});
-  const bool is_better = gain + switches.gain > 0;
-  add_model(std::move(is_better ? switches.model : old_model));
-  return is_better;
-}
-
 bool ModelSearch::extend_known_links(ComponentId component) {
   const ComponentIndex& components = table_.get_components();
   const std::vector<EventId> events = list_events(model_.at(component));
@@ -339,7 +308,6 @@ bool ModelSearch::merge_components() {
       children[parent].push_back(component);
     }
   }
-  rival_parents_.clear();
   bool has_changed = false;
   for (auto& [parent, components] : children) {
     std::erase_if(components, [&](ComponentId component) { return !model_.contains(component); });
@@ -410,11 +378,6 @@ bool ModelSearch::merge_children(ComponentId parent, std::span<const ComponentId
   if (gain > old_gain + kMinImprovement) {
     add_model(std::move(rest.model));
     return true;
-  }
-  for (const ComponentId child : children) {
-    if (gain > old_gain - kConfirmationMargin && child != parent && !rest.model.contains(child)) {
-      rival_parents_.emplace(child, parent);
-    }
   }
   Model parent_model;
   remove_component(parent, parent_model);

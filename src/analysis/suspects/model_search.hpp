@@ -22,8 +22,6 @@ class ModelSearch {
   ModelSearch(const ObservationTable& table, std::uint32_t thread_count);
 
   [[nodiscard]] const Model& get_model() const { return model_; }
-  // The wider components that would replace `component` and others at a loss below the margin.
-  [[nodiscard]] std::vector<ComponentId> list_rival_parents(ComponentId component) const;
   // Has the hypotheses of the model.
   [[nodiscard]] Likelihood& get_likelihood() { return likelihood_; }
 
@@ -62,9 +60,6 @@ class ModelSearch {
   // Replaces each component by the best explanation of its events.
   bool replace_components();
   bool replace_component(ComponentId component, Replacement* known);
-  // A NIC has the events of several planes' switches, so greedy addition can select NICs one after
-  // another for those. Replaces the model by one without endpoints, if that has a higher score.
-  bool restart_from_switches(std::span<const EventId> events);
   // Removes the component if the links and hosts of the model, refitted, explain its events better.
   bool extend_known_links(ComponentId component);
   // Replaces each set of components by one that contains them, if that raises the score.
@@ -82,7 +77,6 @@ class ModelSearch {
   std::set<ComponentId> established_components_;
   // Hashes of the components that replace_component has kept, with their events at that time.
   std::set<std::uint64_t> kept_components_;
-  std::multimap<ComponentId, ComponentId> rival_parents_;  // By child.
 };
 
 }  // namespace spray::suspects

@@ -72,7 +72,6 @@ class SuspectFinder {
     test_shared_rivals();
     discount_known_rivals();
     discount_common_failures();
-    add_rivals_of_larger_suspects();
     remove_explained_candidates();
     std::vector<Suspect> suspects;
     for (const Assessment& assessment : assessments_) {
@@ -221,21 +220,6 @@ class SuspectFinder {
     return assessment;
   }
 
-  // A few events in each plane are as likely those of some NICs. And a few lost control packets of
-  // a NIC in several planes can be all the traffic that faulty switches had.
-  [[nodiscard]] bool has_sparse_events(const Assessment& assessment) const {
-    constexpr std::size_t kMinPlaneEventCount = 4;
-    const std::vector<EventId> events = list_events(assessment.hypotheses);
-    if (components_.is_switch_set(assessment.component)) {
-      return events.size() <
-             kMinPlaneEventCount * list_members(assessment.component, events).size();
-    }
-    return components_.spans_planes(assessment.component) &&
-           static_cast<double>(events.size()) < kMinSampleSize &&
-           std::ranges::none_of(events,
-                                [&](EventId id) { return table_.get_events()[id].is_data; });
-  }
-
   // One event in each plane says nothing about any switch of a set.
   [[nodiscard]] bool is_set_of_stray_events(const Assessment& assessment) const {
     const std::vector<EventId> events = list_events(assessment.hypotheses);
@@ -338,14 +322,10 @@ class SuspectFinder {
     }
     Assessment assessment = assess_component(
         component, std::move(faults), compute_component_cost(components_, component), likelihood);
-    assessment.is_certain = is_certain && !has_sparse_events(assessment) &&
-                            !is_blurred_by_pods(assessment) &&
+    assessment.is_certain = is_certain && !is_blurred_by_pods(assessment) &&
                             !is_absent_from_logs(table_, assessment.hypotheses) &&
                             !errors_.is_behind_other_faults(component, assessment.hypotheses) &&
                             !errors_.is_behind_pooled_faults(component, assessment.hypotheses);
-    for (const ComponentId parent : search_.list_rival_parents(component)) {
-      assessment.rivals.push_back({0.0, {parent}});
-    }
     const bool is_outage =
         count_outages(scenario_, table_, get_largest_hypothesis(assessment.hypotheses)) != 0;
     if (auto links = find_lossy_subset(table_, assessment.hypotheses, is_outage)) {
@@ -444,49 +424,6 @@ class SuspectFinder {
             confirmed_counts[kind] > own_count) {
           rival.deficit -= (2 - own_count) * kLinkCost;
         }
-      }
-    }
-  }
-
-  // The candidates for a larger fault can have caused the events of a suspect too.
-  void add_rivals_of_larger_suspects() {
-    std::multimap<ComponentId, const Hypothesis*> alternatives;  // By the rival that can have it.
-    for (const Assessment& assessment : assessments_) {
-      for (const Rival& rival : assessment.rivals) {
-        if (rival.deficit <= 0 && rival.components.size() == 1) {
-          alternatives.emplace(rival.components.front(),
-                               &get_largest_hypothesis(assessment.hypotheses));
-        }
-      }
-    }
-    const Picoseconds blur_time = table_.get_flight_time();
-    for (Assessment& assessment : assessments_) {
-      if (!assessment.is_confirmed()) {
-        continue;
-      }
-      const Hypothesis& own = get_largest_hypothesis(assessment.hypotheses);
-      const std::vector<EventId> events = list_events(assessment.hypotheses);
-      std::set<ComponentId> rivals;
-      const auto count = std::ranges::count_if(events, [&](EventId id) {
-        const Event& event = table_.get_events()[id];
-        bool is_covered = false;
-        components_.visit_components(event.route, event.plane, [&](ComponentId rival, SideMask) {
-          const auto [begin, end] = alternatives.equal_range(rival);
-          for (const auto& [key, other] : std::ranges::subrange(begin, end)) {
-            if (rival != assessment.component && other->population.signal == event.signal &&
-                other->events.size() > events.size() &&
-                kMaxRateRatio * other->probability >= own.probability &&
-                event.time + blur_time >= other->intervals.front().begin &&
-                event.time - blur_time <= other->intervals.back().end) {
-              is_covered = true;
-              rivals.insert(rival);
-            }
-          }
-        });
-        return is_covered;
-      });
-      if (static_cast<double>(count) >= kMinCoveredShare * static_cast<double>(events.size())) {
-        assessment.rivals.push_back({0.0, {rivals.begin(), rivals.end()}});
       }
     }
   }
