@@ -47,7 +47,60 @@ With a stream of posts counted as polling it is 2.6 to 3.0.
 | Rings of 2 MiB, and no joining of records beyond 32 KiB | 28 to 103, against 41 to 48: noise. Kept, since a trace showed the sender waiting for credit after three messages |
 | Gap of 30 us and hold of 100: the copy of a message to its staging buffer had ended each hold | 42.2 to 37.7 (eight runs; Open MPI's TCP 39.0) |
 
-Not built: sending a large eager message from the caller's buffer, which would save about a seventh of the sender's time.
+## Second pass: where the time goes
+
+A preloaded library recorded each `recvmmsg`, `sendmmsg` and `poll` of two MPI ranks, and `perf` samples were assigned to the intervals between them.
+Unless they say "idle", the figures are from a Xeon at 2.1 GHz and a load of 35 to 85, with the ranks at `nice -15`. They are medians of 3 to 7 alternating runs, in us.
+
+### One hop of 64 B
+
+| Part | Before | After |
+| --- | ---: | ---: |
+| `sendmmsg`, until the datagram is readable | 3.8 | 3.7 |
+| The `recvmmsg` that returns it | 1.5 | 1.5 |
+| From there to the reply's `sendmmsg` | 6.6 | 4.4 |
+| One way, without the tracing (UCX: 5.9, Open MPI's TCP: 7.1) | 11.3 | 9.3 |
+
+The limit is the two system calls, which are nearly all of UCX's time. Three changes were timed only together; the parts are the profile's.
+
+- The ACK that arrives with a request, its send completion and the provider's frees took about 1 us. They now follow the reply. If the reply has to wait for that ACK, as an overlapping write does, it leaves in the same post.
+- Open MPI polls once more before it replies. That poll skipped its system call only within 3 us of the arrival, which this slower processor always missed. The first poll after a deferral now skips it, whatever the time: about 1 us.
+- An idle poll reads the clock once in place of four times: 0.3 us.
+
+What remains is flat: the transport 1.2 us, the driver 1.4, the provider 0.7, locks and `malloc` 0.4, the clock 0.3 and Open MPI 0.3. No function but the flattened `run_due_events` (0.5) has over 0.12.
+The aim of 1.3 times UCX leaves 2.4 us for all of it on this processor.
+
+### The stream of 64 KiB
+
+For each message, one sending thread spends 16 us in the kernel, 4.5 on checksums and about 9 in the transport, the driver and the provider. The receiver spends 8 in the kernel, 5 on checksums, 11 in the transport and its placement, and about 5 on the copy from the ring.
+So about 30 us is the limit without helpers, which is TCP's time. The sender also copied each message to a staging buffer, 8 us, and those cold buffers slowed the kernel's copy.
+
+| Design | 64 KiB | 128 KiB | Idle EPYC: 64 and 128 KiB |
+| --- | ---: | ---: | ---: |
+| Staged copy | 59 to 64 | 127 to 147 | 38.5, 79 |
+| Rendezvous above 32 KiB behind another such send (not kept) | 43 | 71 | 26.9, 46 |
+| The same, with receiving threads for short writes too | 44 | 83 | 23.4, 34 |
+| The same, and rounds of 100 KB a plane | 42 | 68 | 20.1, 34 |
+| **Eager from the caller's buffer, behind a write of the header** | 44 | 76 | |
+| Open MPI's TCP | 29 to 33 | 40 to 49 | 27.4, 35 |
+
+- The rendezvous was the obvious step, and an existing test showed its price: a program that waits for many `MPI_Isend` of that size before its peer posts the receives works today, and would hang. It also has a gap of 600 us at the start of each window of 64, for announcements, registrations and grants.
+- The separate header costs a lone message of 64 KiB up to 4 us of 56, since its packet needs another message in `sendmmsg`.
+- With the chosen design, neither shorter rounds nor receiving threads for short writes gained anything in three noisy runs on the EPYC, so both stay. Rings of 8 MiB gave the staged copy 53 us in place of 59.
+- A receiver that is a megabyte behind draws hundreds of queries, about a tenth of its time. The sender could hold them while ACKs arrive; that was not tried.
+- On a busy machine helpers gain nothing: the kernel wakes them on the caller's core.
+
+### The simulator's profile slowed UDP
+
+`make build` compiles the transport with a profile of simulations, in which every branch of UDP is cold. Development builds have no profile, which hid it.
+
+| libspray | 64 B, three sets | 64 KiB stream, two sets |
+| --- | ---: | ---: |
+| Without a profile | 9.9, 8.4, 10.7 | 40, 44 |
+| With it | 11.4, 9.7, 12.0 | 50, 60 |
+| With it, and its own copy of the transport | -, -, 11.4 | -, 43 |
+
+That copy takes 17 s to compile. `spray perf` is part of the simulator's executable, and still has the profiled one.
 
 ## Receiving threads
 

@@ -14,7 +14,7 @@ set_target_properties(
              SOVERSION ${PROJECT_VERSION_MAJOR})
 target_include_directories(libspray INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                               $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
-target_link_libraries(libspray PRIVATE spray_api)
+target_link_libraries(libspray PRIVATE spray_api $<TARGET_NAME_IF_EXISTS:spray_unprofiled_transport>)
 target_link_options(libspray PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 
 install(TARGETS libspray EXPORT spray)
