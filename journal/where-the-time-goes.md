@@ -101,3 +101,5 @@ The same machines and build, one run each. None had run at full size before.
 | --- | --- | --- | --- |
 | `meridian-field.toml` | 297 s; 48 s | 1.020 | The coordinator wrote the output for 82 s, 66 of them after the rows, in the search among 5,277 faults. About 4,900 dead links were reported as `flapping`. After the moves, the last owner was last through more work, by 30 ms a round |
 | `campus.toml` | 375 s; 103 s | 1.150; at 2,048 hosts it had been 1.026 | All 73 sampled writes that ended after 6,400 us were from or to the first NIC of a pod, which is its arbiter. None of the 16 lossy core links was a suspect. One move kept only 1,231 of 2,048 leaves, and stalled for 12 s |
+
+The field job's queues saturate only at full size, so a further run on 16 machines each has to show: does restoring falsely retired links bring it within 1.015, and does limiting the detours help?
