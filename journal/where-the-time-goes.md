@@ -103,3 +103,10 @@ The same machines and build, one run each. None had run at full size before.
 | `campus.toml` | 375 s; 103 s | 1.150; at 2,048 hosts it had been 1.026 | All 73 sampled writes that ended after 6,400 us were from or to the first NIC of a pod, which is its arbiter. None of the 16 lossy core links was a suspect. One move kept only 1,231 of 2,048 leaves, and stalled for 12 s |
 
 The field job's queues saturate only at full size, so a further run on 16 machines each has to show: does restoring falsely retired links bring it within 1.015, and does limiting the detours help?
+Both took 1.016 of ideal. Restoring the links took the trims from 116 to 76 million, and limiting the detours to 28 million. Without checkpoints and rows, 16 machines needed 294 and 330 s, no more than 32 had.
+
+## Questions for the release
+
+1. On 32 machines: the main job's table again, the slowest write of the main job, of typical hardware, of the field job and of the campus.
+2. Do the files of a run with an injected fault, a power loss, a pause, a partition and a destroyed coordinator equal an undisturbed run's, and what does the power loss add?
+3. On 1,000 machines of one core: the main job's table, through a lost worker. No smaller cluster has the three hops and the tail of 512 owners.
