@@ -5,17 +5,22 @@
 namespace spray::transport {
 namespace {
 
-[[gnu::always_inline]] inline void xor_bytes(std::byte* __restrict output,
-                                             const std::byte* __restrict input, std::size_t size) {
-#pragma GCC unroll 4
-  for (std::size_t offset = 0; offset < size; ++offset) {
+// Explicit vectors, because GCC does not vectorize a loop that the training run has not reached.
+template <std::size_t kVectorSize>
+[[gnu::always_inline]] inline void xor_bytes(std::byte* output, std::span<const std::byte> input) {
+  using Vector [[gnu::vector_size(kVectorSize), gnu::aligned(1), gnu::may_alias]] = std::uint64_t;
+  std::size_t offset = 0;
+  for (; offset + kVectorSize <= input.size(); offset += kVectorSize) {
+    *reinterpret_cast<Vector*>(output + offset) ^= *reinterpret_cast<const Vector*>(&input[offset]);
+  }
+  for (; offset < input.size(); ++offset) {
     output[offset] ^= input[offset];
   }
 }
 
 #if defined(SPRAY_TARGET_AVX2)
 [[SPRAY_TARGET_AVX2]] void xor_bytes_avx2(std::byte* output, std::span<const std::byte> input) {
-  xor_bytes(output, input.data(), input.size());
+  xor_bytes<32>(output, input);
 }
 #endif
 
@@ -28,7 +33,7 @@ void add_payload(std::span<std::byte> output, std::span<const std::byte> input) 
     return;
   }
 #endif
-  xor_bytes(output.data(), input.data(), input.size());
+  xor_bytes<16>(output.data(), input);
 }
 
 }  // namespace spray::transport
