@@ -10,10 +10,12 @@ import survey
 
 CORE_LINK_DELAYS = ("5us", "25us")
 RING = '{pattern="ring", size="32MiB", placement="random"}'
+TIGHT_TITLE = "Of 32 MiB, on 16 hosts of 8 NICs"
 # The title, the cores for each spine (4 do not oversubscribe it), the traffic and the faults.
 JOBS = (
     ("All-reduce of 64 MiB in host order, 4:1", 1, '{pattern="all-reduce", size="64MiB"}', ""),
     ("The same in random order", 1, '{pattern="all-reduce", size="64MiB", placement="random"}', ""),
+    (TIGHT_TITLE, 1, '{pattern="all-reduce", size="32MiB", placement="random"}', ""),
     ("Random ring of 32 MiB, 1:1", 4, RING, ""),
     ("The same with a dead core", 4, RING, '{target="core", kind="down", at="50us", silent=true}'),
     ("Random ring of 32 MiB, 4:1", 1, RING, ""),
@@ -35,8 +37,11 @@ def main() -> None:
     print(f"| Job | {' | '.join(CORE_LINK_DELAYS)} |\n| --- |{' ---: |' * len(CORE_LINK_DELAYS)}")
     for title, core_count, traffic, faults in JOBS:
         cells = []
+        shape = "hosts=64, nics_per_host=1, nics_per_leaf=8"
+        if title == TIGHT_TITLE:
+            shape = "hosts=16, nics_per_leaf=16"
         for delay in CORE_LINK_DELAYS:
-            fabric = f'hosts=64, nics_per_host=1, nics_per_leaf=8, pods=2, cores={core_count}'
+            fabric = f"{shape}, pods=2, cores={core_count}"
             text = f'fabric = {{{fabric}, core_link_delay="{delay}"}}\n'
             text += f"traffic = [{traffic}]\nfault = [{faults}]\n"
             with tempfile.TemporaryDirectory() as directory:

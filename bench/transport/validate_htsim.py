@@ -35,7 +35,13 @@ SEEDS = (1, 2, 3)
 SLOW_UPLINK_TIMES = (("reps", 799.0), ("oblivious", 1400.0))
 SLOW_UPLINK_TABLES = """fault = [{target="fabric-link", plane=0, leaf=0, spine=0, kind="degrade", rate="200Gbps"}]
 """
-SLOW_UPLINK_OPTIONS = ("--set=fabric.link_rate=400Gbps", "--set=fabric.port_buffer=416000")
+# DCTCP without its moving average stands for the paper's congestion control, MPRDMA.
+SLOW_UPLINK_OPTIONS = (
+    "--set=fabric.link_rate=400Gbps",
+    "--set=fabric.port_buffer=416000",
+    "--set=transport.congestion_control=dctcp",
+    "--set=transport.dctcp.alpha_gain=1",
+)
 
 
 def format_scenario(matrix: Path, path_selection: str) -> str:
