@@ -85,6 +85,11 @@ A constant weight, which also turned off the ring's catching up, gave campus.tom
 No sharing of rates therefore reaches 1.10. Serving whole writes at the line rate, oldest round first, takes 1.054 in the model. That needs a slot for each write from one arbiter of the pod, and is not built.
 A bucket of 2, 3 or 5 drain times gives 1.140, 1.333 and 1.568. Two drain times cost 17 random all-reduces 2% on average and 21% at worst, so the credit stays at 1.25.
 
+## Promise 3
+
+`survey_pod_failover.py` breaks P3 in 16 of 120 runs. Without a control run, all 16 read as inconclusive. Twelve are all-to-alls, most with their lowest pace in the step's last part, and six of those take over a millisecond to "recover" without any fault too.
+The four rings have four pods at 4:1. No cause was traced.
+
 ## Not done
 
 - The first round trip of an overload from several pods is trimmed: 39% and more at 50 km.

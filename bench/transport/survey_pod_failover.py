@@ -15,10 +15,12 @@ def run_seed(program: str, seed: int) -> tuple[str, tuple[str, ...]]:
     """Returns the verdict and the scenario's tags."""
     choose = random.Random(seed).choice
     pod_count, label, delay = choose((2, 4)), choose(("source-route", "entropy")), choose((5, 25))
-    pattern, target, core_count = choose(("ring", "all-to-all")), choose(TARGETS), choose((2, 4))
-    plane_count = choose((4, 8))
+    pattern, target = choose(("ring", "all-to-all")), choose(TARGETS)
+    core_count = choose((1, 2, 4))
+    plane_count = choose((2, 4, 8))
     size = 12_000_000 * plane_count // (1 if pattern == "ring" else 16 * pod_count)
     text = f"""seed = {seed}
+hardware = {{preset = "{choose(("ideal", "typical"))}"}}
 transport = {{path_label = "{label}"}}
 traffic = [{{pattern = "{pattern}", size = {size}, placement = "random"}}]
 fault = [{{target = "{target}", kind = "down", at = "{choose((150, 250))}us", silent = true}}]
@@ -32,7 +34,7 @@ cores = {core_count}
 core_link_delay = "{delay}us"
 """
     with tempfile.TemporaryDirectory() as directory:
-        summary = survey.run_scenario(program, text, Path(directory), "--set=output.writes=false")
+        summary = survey.run_scenario(program, text, Path(directory), "--control")
     return summary["promises"][2]["verdict"], (pattern, label, target, f"{4 // core_count}:1")
 
 
