@@ -64,3 +64,26 @@ At that size the table did not overflow, and 35% of the profile was the general 
 Probation was suspected of the 1.27 times of 0.3.0 beside flaps. On 70 runs with a flapping port, leaf or plane it explains one of the nine that are over 5% slower, and removing it costs 1% on 90 runs, up to 1.53.
 That run has two planes and a link that is up for 80% of the time. A test now passes with under 1/n of its probes lost, which repairs it and slows none of the 90.
 The worst other run is an incast without trimming that correctly leaves a flapping plane; I suspect that its first burst overflows the seven other ports.
+
+## Healthy links that two reports retire
+
+At full size the field job took 1.020 of its ideal time, with 73% of its packets marked and 0.6% trimmed. At 512 hosts it has 17% and 0.15%: a sixteenth of that traffic stays on its leaf, and relieves the uplinks.
+There the rule of two reports retires 149 links beside 164 dead ones. A loss test that loses nothing now ends such a hold-down, but only the first, since a link that corrupts payloads or is slow passes every test.
+
+| 512 hosts, seed 1 | Slowdown | Median ring write, us | Trimmed |
+| --- | ---: | ---: | ---: |
+| Before | 1.0152 | 6,124 | 0.146% |
+| The test ends any such hold-down | 1.0156 | 6,107 | 0.132% |
+| ... and detours need credit | 1.0163 | 6,107 | 0.129% |
+| ... and there are no detours | 1.0258 | 6,157 | 0.183% |
+
+The medians are the bounds of histogram buckets, 17 us apart.
+
+| Full size, seed 1 | Slowdown | Trimmed | Marked | Bytes a connection |
+| --- | ---: | ---: | ---: | ---: |
+| Before | 1.0200 | 116 million | 73% | 391 |
+| The test ends a first hold-down (chosen) | 1.0159 | 76 million | 67% | 382 |
+| ... and detours need credit | 1.0162 | 28 million | 26% | 387 |
+
+The target of 1.015 is 6 us away. The fabric has 0.5% less capacity than the NICs offer, so a detour without credit gains a slot and causes about as many trims. With credit alone the median write ends 50 us later.
+A rule between the two is untried, since only a run at full size shows the difference.

@@ -1,6 +1,6 @@
 # Open: three misses of the shared loss timers
 
-Independent tests of the transport found them. `KnownIssueLossTimerTest` has one expected failure for each. No fix was tried, for lack of time.
+Independent tests of the transport found them. `KnownIssueLossTimerTest` has an expected failure for the first and the last. [A later entry](../open-promises.md) has the fix of the second, and what was tried for the others.
 
 | Symptom | Cause | Before ac318f0 |
 | --- | --- | --- |

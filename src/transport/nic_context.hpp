@@ -53,8 +53,9 @@ struct NicContext {
     header.probe = {.send_time_ps = now.count(),
                     .congestion_age_ps = 0,
                     .test_id = 0,
-                    .reply_plane_code = 0,
-                    .request_plane_code = 0};
+                    .label_difference = 0,
+                    .request_plane_code = 0,
+                    .reply_plane_code = 0};
     return header;
   }
 
@@ -114,7 +115,7 @@ struct NicContext {
   Counters counters;
   PortPacer ports;
   ShareFields leaf_shares;            // From the LeafArbiter.
-  Picoseconds arbiter_time = kNever;  // Of the LeafArbiter's replies and the CorePacer.
+  Picoseconds arbiter_time = kNever;  // Of the LeafArbiter, the CorePacer and announcements.
 };
 
 }  // namespace spray::transport

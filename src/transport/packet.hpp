@@ -175,10 +175,12 @@ struct ProbeFields {
   // an ECN mark, from any sender.
   std::int64_t congestion_age_ps;
   std::uint32_t test_id;  // Of a LossTester, or 0; echoed in the reply.
-  // One more than the plane of a second reply on a fabric, or 0; echoed only in that reply.
-  std::uint16_t reply_plane_code;
+  // In a reply: the XOR of its own label and its probe's.
+  std::uint16_t label_difference;
   // In a reply on another plane than its probe's: one more than that plane. Otherwise 0.
-  std::uint16_t request_plane_code;
+  std::uint8_t request_plane_code;
+  // One more than the plane of a second reply on a fabric, or 0; echoed only in that reply.
+  std::uint8_t reply_plane_code;
 
   // Of a reply that arrives at `now`.
   [[nodiscard]] Picoseconds compute_rtt(Picoseconds now) const {

@@ -188,7 +188,7 @@ PacketHeader& Receiver::queue_probe_reply(NicContext& nic, const PacketHeader& p
   reply.probe = probe.probe;
   reply.probe.reply_plane_code = 0;
   reply.probe.request_plane_code =
-      static_cast<std::uint16_t>(planes == PlaneMask{1} << arrival_plane ? 0 : arrival_plane + 1);
+      static_cast<std::uint8_t>(planes == PlaneMask{1} << arrival_plane ? 0 : arrival_plane + 1);
   if (const Connection* connection = connections_.find(probe.source)) {
     reply.flags |= HeaderFlags::kHasCumulativeSequence;
     reply.incarnation = connection->incarnation;
@@ -203,15 +203,22 @@ void Receiver::answer_held_probe(NicContext& nic, const PathHealth& health,
   const PlaneMask return_planes = health.get_return_planes(nic, PlaneMask{1} << arrival_plane);
   const PlaneMask planes =
       nic.ports.find_ready_ports(return_planes, now, nic.profile->round_trip).planes;
-  if (planes != 0) {
-    queue_probe_reply(nic, probe, arrival_plane, nic.ports.take_in_rotation(planes, 1));
+  if (planes == 0) {
+    return;
+  }
+  PacketHeader& reply =
+      queue_probe_reply(nic, probe, arrival_plane, nic.ports.take_in_rotation(planes, 1));
+  // An entropy label hashes to another route in each direction. The first reply has tried this one.
+  if (nic.profile->paths.has_member_labels) {
+    reply.label = nic.draw_label();
+    reply.probe.label_difference = reply.label ^ probe.label;
   }
 }
 
 void Receiver::handle_probe(NicContext& nic, const PathHealth& health, const PacketHeader& header,
                             Member member, Picoseconds now) const {
   const PlaneMask arrival_plane = PlaneMask{1} << member.plane;
-  const auto send_reply = [&](PlaneMask planes, std::uint16_t reply_plane_code) {
+  const auto send_reply = [&](PlaneMask planes, std::uint8_t reply_plane_code) {
     queue_probe_reply(nic, header, member.plane, planes).probe.reply_plane_code = reply_plane_code;
   };
   send_reply(nic.ports.take_in_rotation(health.get_return_planes(nic, arrival_plane), 1), 0);
@@ -570,13 +577,18 @@ void Receiver::report_finish_time(const NicContext& nic, AckFields& fields, Pico
 
 // Each of many senders has its next ACK many round trips later. Until then it would send into a
 // dead port, or leave a repaired one idle. An idle receiver's senders have none before their next
-// write, so they get two copies.
+// write, so they get two copies, at an interval that doubles while the changes continue.
 void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Picoseconds now) {
   const Profile& profile = *nic.profile;
   if (announcement_slot_ == kNoIndex) {
     const PathAdvertisement advertisement = health.get_advertisement(nic);
-    announced_digest_ = advertisement.links.digest;
     is_announcing_to_all_ = senders_.get_sender_count() == 0;
+    // No arrival would trigger the postponed announcement of an idle receiver.
+    if (is_announcing_to_all_ && now < next_announcement_time_) {
+      nic.wake_arbiters(next_announcement_time_);
+      return;
+    }
+    announced_digest_ = advertisement.links.digest;
     if (!is_announcing_to_all_ &&
         (now < next_announcement_time_ || advertisement.retired_planes == announced_planes_)) {
       return;
@@ -585,7 +597,11 @@ void Receiver::queue_announcement(NicContext& nic, const PathHealth& health, Pic
     if (!profile.is_fabric() || !(is_announcing_to_all_ || senders_.has_many_senders(profile))) {
       return;
     }
-    next_announcement_time_ = now + profile.probe_interval;
+    const bool is_flapping =
+        is_announcing_to_all_ && now - next_announcement_time_ <= announcement_interval_;
+    announcement_interval_ = std::clamp(is_flapping ? 2 * announcement_interval_ : Picoseconds{0},
+                                        profile.probe_interval, profile.hold_down_time);
+    next_announcement_time_ = now + announcement_interval_;
     announcement_slot_ = 0;
   }
   while (const std::optional<NicId> source = connections_.find_next_key(announcement_slot_)) {

@@ -123,7 +123,7 @@ class Receiver {
     archive(connections_, regions_, acks_, extra_ack_delay_, tracker_, deliveries_, senders_,
             next_expiry_time_, trim_share_, mark_share_, next_ack_plane_, announced_planes_,
             announced_digest_, is_announcing_to_all_, announcement_slot_, next_announcement_time_,
-            reduced_senders_, port_weights_);
+            announcement_interval_, reduced_senders_, port_weights_);
     archive(rejections_, started_writes_, boot_count_, slots_, retransmission_slots_,
             finish_estimator_, silent_planes_, high_priority_time_, parity_);
     has_rejections_ = !rejections_.is_empty();
@@ -241,7 +241,8 @@ class Receiver {
   bool is_announcing_to_all_ = false;
   std::uint32_t announcement_slot_ = kNoIndex;  // In `connections_`, while announcing.
   Picoseconds next_announcement_time_{0};
-  RingQueue<NicId> reduced_senders_;  // Those with RateGranter::Entry::has_reduced_grant.
+  Picoseconds announcement_interval_{0};  // From the latest announcement to that time.
+  RingQueue<NicId> reduced_senders_;      // Those with RateGranter::Entry::has_reduced_grant.
   PortWeights port_weights_;
   PlaneMask silent_planes_ = 0;
   Pool<Delivery> deliveries_;

@@ -106,7 +106,8 @@ class Sender {
             detour_planes_, detour_connection_index_, congestion_, connections_, writes_,
             scheduler_, retransmission_queue_, local_queue_, recovery_, detector_, paths_,
             uplink_balancer_, uplink_pacer_, connection_indices_, overlaps_, rounds_,
-            parity_blocks_, first_incarnation_, unused_incarnation_, train_, core_pacer_);
+            parity_blocks_, deferred_row_, first_incarnation_, unused_incarnation_, train_,
+            core_pacer_);
   }
 
  private:
@@ -135,6 +136,14 @@ class Sender {
     std::uint32_t end_sequence;
     std::uint16_t row_count;
     std::uint16_t next_row;
+  };
+
+  // The NIC's last stripe, if that is a whole write of one packet without a block. Its parity row
+  // is a copy, which is sent only if the ACK is overdue.
+  struct DeferredRow {
+    Picoseconds due_time = kNever;
+    std::uint32_t stripe_id = 0;
+    std::uint32_t generation = 0;
   };
 
   // What a connection is about to send.
@@ -240,8 +249,8 @@ class Sender {
                       Stripe& stripe);
   Turn take_turn(NicContext& nic, const PathHealth& health, std::uint32_t connection_index,
                  SendOpportunity& opportunity, Stripe& stripe);
-  Turn send_stripes(NicContext& nic, const SendPlan& plan, const SendOpportunity& opportunity,
-                    Stripe& stripe);
+  Turn send_stripes(NicContext& nic, const PathHealth& health, const SendPlan& plan,
+                    const SendOpportunity& opportunity, Stripe& stripe);
   [[gnu::noinline]] Turn skip_slots(const NicContext& nic, std::uint32_t connection_index,
                                     const Route& route, TurnSize turn_size,
                                     SendOpportunity& opportunity);
@@ -296,6 +305,12 @@ class Sender {
   [[nodiscard]] bool has_ended(const ParityBlock& block) const;
   [[gnu::noinline]] bool poll_parity(NicContext& nic, const PathHealth& health, Picoseconds now,
                                      Stripe& stripe);
+  [[gnu::noinline]] void defer_row(const NicContext& nic, const PathHealth& health,
+                                   std::uint32_t stripe_id);
+  [[gnu::noinline]] bool poll_deferred_row(NicContext& nic, const PathHealth& health,
+                                           Picoseconds now, Stripe& stripe);
+  bool send_rows(NicContext& nic, const PathHealth& health, ParityBlock& block,
+                 std::uint32_t row_count, Picoseconds now, Stripe& stripe);
 
   // sender_feedback.cpp
   [[nodiscard]] std::uint32_t find_stripe(const PacketHeader& header, NicId peer,
@@ -387,6 +402,7 @@ class Sender {
   OverlapIndex overlaps_;
   RoundQueue rounds_;
   std::vector<ParityBlock> parity_blocks_;
+  DeferredRow deferred_row_;
   std::uint32_t first_incarnation_;
   std::uint32_t unused_incarnation_;  // Above every incarnation so far.
   CorePacer core_pacer_;

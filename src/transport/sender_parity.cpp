@@ -107,7 +107,6 @@ bool Sender::has_ended(const ParityBlock& block) const {
 // Sends rows of a block. Requires that no data can be sent now, and that none is unsent.
 bool Sender::poll_parity(NicContext& nic, const PathHealth& health, Picoseconds now,
                          Stripe& stripe) {
-  const Profile& profile = *nic.profile;
   std::erase_if(parity_blocks_, [&](const ParityBlock& block) {
     // If the first ACK of a burst is overdue, further rows would only lengthen a queue.
     const SendConnection& owner = connections_[block.connection_index];
@@ -118,10 +117,68 @@ bool Sender::poll_parity(NicContext& nic, const PathHealth& health, Picoseconds 
   const auto block = std::ranges::find_if(parity_blocks_, [&](const ParityBlock& other) {
     return !connections_[other.connection_index].awaits_route();
   });
-  if (block == parity_blocks_.end()) {
+  return block != parity_blocks_.end() &&
+         send_rows(nic, health, *block, count_due_rows(*block), now, stripe);
+}
+
+// No later packet would reveal the loss of the lone packet `stripe_id`, and the loss timers allow
+// for a queue of full packets. An incast of short ones builds a proportionally shorter queue.
+void Sender::defer_row(const NicContext& nic, const PathHealth& health, std::uint32_t stripe_id) {
+  // For full packets. Those of 512 senders take 2.3 round trips on the default fabric.
+  constexpr float kQueueRoundTripCount = 2.5F;
+  const SentStripe& stripe = recovery_.get_stripes()[stripe_id];
+  const PeerPaths& paths = connections_[stripe.connection_index].paths;
+  const Profile& profile = paths.get_profile(nic);
+  if (!profile.sends_parity || stripe.parity_row_count != 0) {
+    return;
+  }
+  const float size_share =
+      stripe.packet_size.decode() / static_cast<float>(profile.config.mtu + kHeaderSize);
+  // The packet is stored and forwarded on four links.
+  const float rtt =
+      std::max(convert_to_float(health.get_min_rtt(profile)), health.get_min_rtt(nic, paths)) -
+      4 * (1 - size_share) * convert_to_float(profile.packet_time);
+  const float queue_time =
+      std::max(rtt, kQueueRoundTripCount * size_share * convert_to_float(profile.round_trip));
+  deferred_row_ = {.due_time = stripe.send_time + convert_to_duration(rtt + queue_time),
+                   .stripe_id = stripe_id,
+                   .generation = stripe.generation};
+}
+
+bool Sender::poll_deferred_row(NicContext& nic, const PathHealth& health, Picoseconds now,
+                               Stripe& stripe) {
+  SentStripe& sent = recovery_.get_stripes()[deferred_row_.stripe_id];
+  const SendConnection& connection = connections_[sent.connection_index];
+  if (sent.generation != deferred_row_.generation || sent.outstanding == 0 ||
+      sent.incarnation != connection.incarnation || connection.awaits_route() ||
+      connection.writes.find_acknowledged_members(sent.sequence) != 0) {
+    deferred_row_ = {};
     return false;
   }
-  const SendConnection& connection = connections_[block->connection_index];
+  if (now < deferred_row_.due_time) {
+    next_send_time_ = std::min(next_send_time_, deferred_row_.due_time);
+    return false;
+  }
+  ParityBlock block = {.connection_index = sent.connection_index,
+                       .incarnation = sent.incarnation,
+                       .write_index = sent.write_index,
+                       .first_sequence = sent.sequence,
+                       .end_sequence = sent.sequence + 1,
+                       .row_count = 1,
+                       .next_row = 0};
+  if (!send_rows(nic, health, block, block.row_count, now, stripe)) {
+    return false;
+  }
+  sent.parity_row_count = 1;  // A repair is then evidence of a loss.
+  deferred_row_ = {};
+  return true;
+}
+
+// Sends the next of the first `row_count` rows of `block`, if a port is idle.
+bool Sender::send_rows(NicContext& nic, const PathHealth& health, ParityBlock& block,
+                       std::uint32_t row_count, Picoseconds now, Stripe& stripe) {
+  const Profile& profile = *nic.profile;
+  const SendConnection& connection = connections_[block.connection_index];
   PlaneMask planes = get_peer_planes(nic, connection.paths, health.get_transmit_planes(nic));
   planes = select_nonempty(planes & ~connection.paths.symptom_runs.get_suspect_planes(), planes);
   const Picoseconds ready_time = nic.ports.find_earliest_idle_time(planes);
@@ -130,7 +187,7 @@ bool Sender::poll_parity(NicContext& nic, const PathHealth& health, Picoseconds 
     return false;
   }
   const Route route =
-      select_route(nic, health, block->connection_index, nullptr, /*uses_turn=*/false,
+      select_route(nic, health, block.connection_index, nullptr, /*uses_turn=*/false,
                    nic.ports.find_ready_ports(planes, now, profile.packet_time * 7 / 8), now);
   if (route.planes == 0) {
     next_send_time_ = std::min(next_send_time_, now + profile.packet_time);
@@ -138,18 +195,17 @@ bool Sender::poll_parity(NicContext& nic, const PathHealth& health, Picoseconds 
   }
   SentStripe sent;
   sent.send_time = now;
-  sent.connection_index = block->connection_index;
-  sent.write_index = block->write_index;
-  sent.sequence = block->first_sequence;
+  sent.connection_index = block.connection_index;
+  sent.write_index = block.write_index;
+  sent.sequence = block.first_sequence;
   // A lost row is no evidence, so data must still take every plane of the rotation.
   std::uint8_t next_plane = connection.next_plane;
-  sent.planes = PortPacer::take_in_rotation(route.planes, count_due_rows(*block) - block->next_row,
-                                            next_plane);
+  sent.planes = PortPacer::take_in_rotation(route.planes, row_count - block.next_row, next_plane);
   sent.label = static_cast<std::uint16_t>(route.label);
   sent.core_code = route.core_code;
   sent.parity_row_count = DataFields::kIsParity;
-  format_stripe(nic, sent, block->next_row, stripe);
-  block->next_row = static_cast<std::uint16_t>(block->next_row + count_bits(sent.planes));
+  format_stripe(nic, sent, block.next_row, stripe);
+  block.next_row = static_cast<std::uint16_t>(block.next_row + count_bits(sent.planes));
   nic.counters.parity_packets += count_bits(sent.planes);
   next_send_time_ = now;
   return true;

@@ -39,8 +39,9 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     return detector.handle_probe_reply(recovery_, {nic, health, connection, *index, now}, header,
                                        plane);
   });
-  paths_.visit(
-      [&](auto& policy) { return policy.handle_probe_reply(*index, plane, header.label); });
+  paths_.visit([&](auto& policy) {
+    return policy.handle_probe_reply(connection.paths, *index, plane, header);
+  });
   // A link can be up for long enough for data one way, or for a probe both ways, but not for data
   // and its ACK.
   if (is_answer && (header.flags & HeaderFlags::kHasCumulativeSequence) != 0 &&

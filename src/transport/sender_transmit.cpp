@@ -122,7 +122,9 @@ bool Sender::poll_data(NicContext& nic, const PathHealth& health, Picoseconds no
     next_send_time_ = std::min(
         {next_send_time_, fair_time, local_queue_.is_empty() ? kNever : now + profile.packet_time});
   }
-  return !parity_blocks_.empty() && is_draining() && poll_parity(nic, health, now, stripe);
+  return is_draining() &&
+         ((!parity_blocks_.empty() && poll_parity(nic, health, now, stripe)) ||
+          (deferred_row_.due_time != kNever && poll_deferred_row(nic, health, now, stripe)));
 }
 
 void Sender::schedule_connection(std::uint32_t connection_index) {
@@ -335,12 +337,12 @@ Sender::Turn Sender::take_turn(NicContext& nic, const PathHealth& health,
       !lend_unreaching_ports(profile, connection, peer_planes != opportunity.usable_planes)) {
     idle_unreaching_ports(nic, peer_planes, opportunity);
   }
-  return send_stripes(nic, {connection_index, lost_stripe, &route, max_count, turn_size},
+  return send_stripes(nic, health, {connection_index, lost_stripe, &route, max_count, turn_size},
                       opportunity, stripe);
 }
 
 // Fills `stripe`, and queues the rest of its train.
-Sender::Turn Sender::send_stripes(NicContext& nic, const SendPlan& plan,
+Sender::Turn Sender::send_stripes(NicContext& nic, const PathHealth& health, const SendPlan& plan,
                                   const SendOpportunity& opportunity, Stripe& stripe) {
   const Profile& profile = *nic.profile;
   const auto& [connection_index, lost_stripe, planned_route, max_count, turn_size] = plan;
@@ -394,6 +396,8 @@ Sender::Turn Sender::send_stripes(NicContext& nic, const SendPlan& plan,
                       lost_stripe == nullptr ? stripe_count : 0, opportunity);
   if (stripe_count > 1) {
     train_.start_train(stripe);
+  } else if (write.packet_count == 1 && lost_stripe == nullptr && is_draining()) {
+    defer_row(nic, health, stripe_id);
   }
   if (lost_stripe != nullptr && (!uses_turn || is_turn_finished) &&
       recovery_.find_lost_stripe(connection) != nullptr) {

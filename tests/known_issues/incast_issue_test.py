@@ -8,25 +8,6 @@ from incast_testing import IncastTestCase
 
 class SlowKnownIssueIncastTest(IncastTestCase):
     @unittest.expectedFailure
-    def test_tiny_writes_beside_a_dead_link_of_the_receiver(self) -> None:
-        self.assert_within_limits(
-            """seed = 277
-fabric = { hosts = 65, link_rate = "400Gbps", port_buffer = "8MiB" }
-job = { steps = 3, step_period = "1us" }
-traffic = [{ pattern = "incast", size = [27, 894] }]
-[[fault]]
-target = "nic-link"
-nic = 0
-plane = 0
-kind = "down"
-direction = "down"
-silent = true
-at = "1us"
-""",
-            fair_share_us=[8.5, 8.5, 8.5],
-        )
-
-    @unittest.expectedFailure
     def test_lone_packets_beside_eight_long_writes(self) -> None:
         for seed in range(125, 135):
             self.assert_promise_holds(

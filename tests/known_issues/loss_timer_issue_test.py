@@ -16,26 +16,6 @@ fault = [
 ]
 """
 
-DELAYED_RECEIVER_BESIDE_RING = """
-seed = 235
-fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 8, trimming = false }
-hardware = { preset = "typical" }
-transport = { path_label = "entropy" }
-job = { steps = 3, step_period = "5ms" }
-traffic = [
-  { pattern = "incast", size = [93251, 2984036], senders = 31 },
-  { pattern = "ring", size = 12667, rounds = 137, hosts = "1-31" },
-]
-
-[[fault]]
-target = "nic"
-nic = 0
-kind = "delay"
-extra_delay = "1256us"
-at = "37us"
-direction = "up"
-"""
-
 BRIEFLY_SLOW_RECEIVER = """
 fabric = { hosts = 65 }
 job = { steps = 3, step_period = "2ms" }
@@ -55,11 +35,6 @@ class KnownIssueLossTimerTest(IncastTestCase):
     def test_brief_outage_of_a_slow_nic_fails_no_write(self) -> None:
         self.run_scenario(SLOW_NIC_WITH_OUTAGE)
         self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
-
-    @unittest.expectedFailure
-    def test_fast_peer_does_not_reset_the_timers_of_a_delayed_peer(self) -> None:
-        self.run_scenario(DELAYED_RECEIVER_BESIDE_RING)
-        self.assertLess(self.read_summary("last")["packets"]["spurious"], 20_000)
 
     @unittest.expectedFailure
     def test_incast_holds_when_its_slow_receiver_is_repaired(self) -> None:

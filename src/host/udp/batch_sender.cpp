@@ -98,7 +98,7 @@ void BatchSender::add_control_stripe(const transport::PacketHeader& header, Peer
     transport::PacketHeader copy = header;
     copy.plane_mask = PlaneMask{1} << route.plane;
     if (copy.kind == transport::PacketKind::kProbeReply && copy.probe.request_plane_code == 0) {
-      copy.probe.request_plane_code = static_cast<std::uint16_t>(plane + 1);
+      copy.probe.request_plane_code = static_cast<std::uint8_t>(plane + 1);
     }
     add_control_packet(copy, 0, peer, route);
   }

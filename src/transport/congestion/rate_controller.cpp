@@ -13,6 +13,18 @@ float RateController::estimate_paused_load(float load, float round_trip_count) {
   return std::max(mean_chained_load_ - load, 0.0F);
 }
 
+// Takes a sample of `response_share` response times, and returns the highest multiple. After many
+// short writes have ended, the load is low until the other flows learn of their larger shares. A
+// multiple that filled that gap would then overflow the queue for the next ones.
+float RateController::limit_multiple(const Bottleneck& bottleneck, bool has_short_writes,
+                                     float response_share) {
+  const auto flow_count = static_cast<float>(bottleneck.flow_count);
+  const bool has_stale_grants = has_short_writes && flow_count < 0.7F * mean_flow_count_;
+  mean_flow_count_ += (flow_count - mean_flow_count_) * response_share;
+  return has_stale_grants ? std::min(std::max(base_multiple_, 1.0F), bottleneck.max_multiple)
+                          : bottleneck.max_multiple;
+}
+
 void RateController::update_multiple(const Profile& profile, const Bottleneck& bottleneck,
                                      Picoseconds now) {
   // The parts of each error that one response time corrects.
@@ -98,8 +110,11 @@ void RateController::update_multiple(const Profile& profile, const Bottleneck& b
 
   const float min_multiple =
       load > kMaxGrantedLoad ? std::min(base_multiple_, free_share) : kMinMultiple;
-  base_multiple_ *= 1 + std::clamp(change, -0.5F, 0.5F) * std::min(duration / response_time, 1.0F);
-  base_multiple_ = std::min(std::max(base_multiple_, min_multiple), bottleneck.max_multiple);
+  const float response_share = std::min(duration / response_time, 1.0F);
+  const float max_multiple =
+      limit_multiple(bottleneck, headroom > kMaxHeadroom / 8, response_share);
+  base_multiple_ *= 1 + std::clamp(change, -0.5F, 0.5F) * response_share;
+  base_multiple_ = std::min(std::max(base_multiple_, min_multiple), max_multiple);
   multiple_ = base_multiple_ * (1 - kDrainGain * excess_queue);
 }
 

@@ -72,6 +72,8 @@ class RateController {
   };
 
   [[nodiscard]] float estimate_paused_load(float load, float round_trip_count);
+  [[nodiscard]] float limit_multiple(const Bottleneck& bottleneck, bool has_short_writes,
+                                     float response_share);
 
   Sample sample_;
   float multiple_ = 1;
@@ -79,7 +81,8 @@ class RateController {
   float smoothed_rate_ = 0;
   float mean_short_write_load_ = 0;
   float mean_chained_load_ = 0;
-  bool is_limiting_ = true;  // Most of the latest sample was limited.
+  float mean_flow_count_ = 0;  // Over a response time.
+  bool is_limiting_ = true;    // Most of the latest sample was limited.
 };
 
 }  // namespace spray::transport

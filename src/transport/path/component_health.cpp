@@ -219,6 +219,12 @@ void ComponentHealth::record_passed_test(const Scale& scale, Picoseconds now) {
   resume_use(scale, now);
 }
 
+void ComponentHealth::record_lossless_test(const Scale& scale, Picoseconds now) {
+  if (state_ == State::kHeld && failure_count_ <= 2) {
+    resume_use(scale, now);
+  }
+}
+
 bool ComponentHealth::expire(const Scale& scale, Picoseconds now) {
   if (is_healthy()) {
     return false;

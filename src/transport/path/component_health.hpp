@@ -65,6 +65,9 @@ class ComponentHealth {
   void begin_probation(const Scale& scale, Picoseconds now);
   void begin_test() { is_tested_ = true; }
   void record_passed_test(const Scale& scale, Picoseconds now);
+  // A test has lost no probe. That ends only a first hold-down, since probes have no payload that
+  // a link could corrupt.
+  void record_lossless_test(const Scale& scale, Picoseconds now);
   // The component keeps its penalty or hold-down until it passes a later test.
   void record_failed_test(const Scale& scale, Picoseconds now);
   // Another NIC tests the link, and has found it lossy. This one tests it after one to two of the

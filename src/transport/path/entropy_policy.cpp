@@ -56,7 +56,10 @@ Route EntropyPolicy::select_route(NicContext& nic, const PathHealth& health,
 
 void EntropyPolicy::record_stripe(NicContext& nic, const SendConnection& connection,
                                   std::uint32_t stripe_id, const SentStripe& stripe) {
-  if (connection.paths.has_verified_route || connection.paths.leaf == nic.location.leaf) {
+  if (connection.paths.has_verified_route) {
+    open_member_labels(stripe_id).fill(
+        static_cast<std::uint16_t>(connections_[stripe.connection_index].verified_label));
+  } else if (connection.paths.leaf == nic.location.leaf) {
     open_member_labels(stripe_id).fill(stripe.label);
   } else {
     assign_labels(nic, connection.paths.peer, stripe_id, stripe,
@@ -258,8 +261,12 @@ void EntropyPolicy::replace_labels(NicContext& nic, std::uint32_t stripe_id,
   });
 }
 
-void EntropyPolicy::handle_probe_reply(std::uint32_t connection_index, std::uint32_t plane,
-                                       std::uint16_t label) {
+void EntropyPolicy::handle_probe_reply(const PeerPaths& paths, std::uint32_t connection_index,
+                                       std::uint32_t plane, const PacketHeader& reply) {
+  const auto label = static_cast<std::uint16_t>(reply.label ^ reply.probe.label_difference);
+  if (paths.verified_label == reply.label && paths.verified_plane == plane) {
+    connections_[connection_index].verified_label = label;
+  }
   if (connections_[connection_index].table_index != kNoIndex) {
     tables_[connections_[connection_index].table_index].queues[plane].handle_probe_reply(label);
   }

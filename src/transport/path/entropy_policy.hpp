@@ -39,7 +39,8 @@ class EntropyPolicy : public PathPolicyBase {
 
   void record_report(NicContext& nic, const StripeReport& report);
   void record_loss(NicContext& nic, const StripeLoss& loss);
-  void handle_probe_reply(std::uint32_t connection_index, std::uint32_t plane, std::uint16_t label);
+  void handle_probe_reply(const PeerPaths& paths, std::uint32_t connection_index,
+                          std::uint32_t plane, const PacketHeader& reply);
 
   void prefetch_connection(std::uint32_t connection_index) const {
     prefetch_object(connections_[connection_index]);
@@ -71,6 +72,8 @@ class EntropyPolicy : public PathPolicyBase {
     float stripe_interval = 0;  // A decaying maximum, in picoseconds; 0 until the second stripe.
     std::uint32_t table_index = kNoIndex;
     PlaneMask skipped_labels = 0;  // Planes whose next packet has a random label.
+    // Of the probe whose reply had PeerPaths::verified_label, which routes only the ACKs.
+    std::uint32_t verified_label = 0;
   };
 
   struct Table {

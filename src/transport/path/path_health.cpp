@@ -508,7 +508,7 @@ void PathHealth::probe_directions(NicContext& nic, Entry& entry, Picoseconds now
   const auto queue_probe = [&](std::uint32_t request_plane, std::uint32_t reply_plane) {
     nic.queue_probe(target, PlaneMask{1} << request_plane,
                     reduce_to_range(mix_bits(hash), profile.label_count), now)
-        .probe.reply_plane_code = static_cast<std::uint16_t>(reply_plane + 1);
+        .probe.reply_plane_code = static_cast<std::uint8_t>(reply_plane + 1);
   };
   if ((nic.up_planes & entry.component.get_plane_bit()) != 0) {
     send_probe(nic, entry, now, other_plane);
@@ -543,7 +543,7 @@ void PathHealth::send_probe(NicContext& nic, const Entry& entry, Picoseconds now
     for (int count = component.is_port() ? 2 : 1; count != 0; --count) {
       ProbeFields& probe = nic.queue_probe(target, component.get_plane_bit(), label, now).probe;
       if (reply_plane && count == 1) {
-        probe.reply_plane_code = static_cast<std::uint16_t>(*reply_plane + 1);
+        probe.reply_plane_code = static_cast<std::uint8_t>(*reply_plane + 1);
       }
     }
   }

@@ -208,6 +208,8 @@ void PathHealth::handle_report(NicContext& nic, Component link, const PacketHead
     }
   } else if (arbiter_.record_report(profile, header.link, now)) {
     record_failure(nic, link, nic.id, Evidence::kLoss, now);
+    next_test_time_ = now;  // The test restores a healthy link, so it must not be skipped.
+    test_reported_link(nic, header, now);
   }
 }
 

@@ -102,8 +102,8 @@ class PathPolicyBase {
                             std::uint32_t /*stripe_id*/, const SentStripe& /*stripe*/) {}
   static void record_report(NicContext& /*nic*/, const StripeReport& /*report*/) {}
   static void record_loss(NicContext& /*nic*/, const StripeLoss& /*loss*/) {}
-  static void handle_probe_reply(std::uint32_t /*connection_index*/, std::uint32_t /*plane*/,
-                                 std::uint16_t /*label*/) {}
+  static void handle_probe_reply(const PeerPaths& /*paths*/, std::uint32_t /*connection_index*/,
+                                 std::uint32_t /*plane*/, const PacketHeader& /*reply*/) {}
 
   static void prefetch_connection(std::uint32_t /*connection_index*/) {}
   static void prefetch_stripe(std::uint32_t /*stripe_id*/) {}

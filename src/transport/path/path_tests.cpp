@@ -114,6 +114,12 @@ void PathHealth::run_deadlines(NicContext& nic, Picoseconds now) {
     if (!is_lossy) {
       next_test_time_ = now + kTestPauseRttCount * get_min_rtt(*nic.profile);
     }
+    // Background loss also gives a link two reports. A whole test without a loss refutes them.
+    if (is_new_link && result->lost_count == 0 &&
+        result->test.probe_count == LossTester::kProbeCount && earlier.is_retired()) {
+      update_health(nic, component, result->test.target, now,
+                    &ComponentHealth::record_lossless_test);
+    }
     if (is_new_link ? !is_lossy : !earlier.is_tested()) {
       continue;  // No fault, or the component has failed or recovered since the test began.
     }

@@ -7,9 +7,6 @@ using Context = LossRecovery::Context;
 
 constexpr std::uint8_t kMaxQueryCount = 2;
 
-// A stripe is lost at this many query timeouts, if other data keeps arriving.
-constexpr std::int64_t kMaxQueryTimeoutCount = 4;
-
 // Queries about short stripes that a connection sends between two answers of its peer.
 constexpr std::uint8_t kMaxUnansweredQueryCount = 4;
 
@@ -176,6 +173,13 @@ TimeoutResult FabricLossDetector::handle_stripe_timeout(LossRecovery& recovery,
   const Profile& profile = context.get_profile();
   const SentStripe& stripe = recovery.get_stripes()[stripe_id];
   const Picoseconds loss_timeout = recovery.get_rtt(context.connection).get_loss_timeout(profile);
+  // The timers follow all peers of the NIC together, but no ACK returns faster than the probes.
+  if (const Picoseconds peer_rtt = prober_.find_slow_rtt(profile, connection_index, now);
+      now - stripe.send_time < peer_rtt && !stripe.has_placed_member) {
+    recovery.get_stripes().set_timer(stripe_id,
+                                     stripe.send_time + peer_rtt + profile.loss_deadline);
+    return {};
+  }
   // A stripe that was never queried is asked about first, even past the loss timeout: the endpoint
   // itself may have been paused.
   const Picoseconds age = now - stripe.send_time - stripe.timer_jitter * profile.packet_time;
@@ -288,17 +292,21 @@ TimeoutResult FabricLossDetector::handle_overdue_stripe(LossRecovery& recovery,
   const bool may_be_queued =
       age < (is_on_slow_plane ? std::min(2 * load.congestion.flight_time, profile.drain_time)
                               : estimate_queue_time(recovery, context, load));
-  if (is_reported_missing && !has_overflow && !may_be_queued &&
-      age >= kMaxQueryTimeoutCount * recovery.get_rtt(context.connection).get_query_timeout() &&
-      liveness.get_stall_time(now) < age / 2) {
+  const bool is_bypassed = is_reported_missing && !has_overflow && !may_be_queued &&
+                           liveness.get_stall_time(now) < age / 2;
+  // Queries and probes pass the data queues, so no queue explains that they had no answer.
+  const bool has_unanswered_queries =
+      !is_query_due && liveness.last_answer_time <= stripe.send_time;
+  const bool follows_outage =
+      !is_query_due && !may_be_queued && prober_.has_outage_since(liveness.last_progress_time);
+  if ((is_bypassed || has_unanswered_queries || follows_outage) &&
+      age >= recovery.get_rtt(connection).get_unqueued_timeout()) {
     return handle_lost_stripe(recovery, context, stripe_id, load);
   }
   TimeoutResult result;
   // Probes pass the queues, and show whether the peer is alive while the stripe may be in one.
   // The timeout runs from the first probe, so that follows soon on unanswered queries. Otherwise
   // the probes back off, since they delay the queue that the stripe waits in.
-  const bool has_unanswered_queries =
-      !is_query_due && liveness.last_answer_time <= stripe.send_time;
   result.begins_silence =
       now - liveness.last_answer_time >=
       (has_unanswered_queries ? profile.config.timeout / 32

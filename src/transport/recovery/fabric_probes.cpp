@@ -33,9 +33,10 @@ void FabricLossDetector::finish_stripe_timeout(const LossRecovery& recovery, con
 ProbeDecision FabricLossDetector::handle_probe_timeout(const LossRecovery& recovery,
                                                        const Context& context) {
   const auto& [nic, health, connection, connection_index, now] = context;
+  const RttEstimator& rtt = recovery.get_rtt(connection);
   ProbeDecision decision = prober_.handle_timeout(
       nic, connection, connection_index,
-      recovery.get_rtt(connection).get_loss_timeout(*nic.profile), now, data_pause_);
+      std::min(rtt.get_loss_timeout(*nic.profile), rtt.get_unqueued_timeout()), now, data_pause_);
   if (decision.has_probe() && pause_on_lockout(recovery, context)) {
     decision.flags |= HeaderFlags::kRequestsPause;
   }
@@ -83,9 +84,8 @@ bool FabricLossDetector::handle_probe_reply(LossRecovery& recovery, const Contex
   const std::uint16_t label = profile.label_format.get_spine(header.label);
   const bool is_slow = profile.balances_planes() && is_slow_round_trip(profile, rtt);
   // A slow link can deliver the probes of an outage for many later silences.
-  const bool is_superseded =
-      is_slow &&
-      prober_.has_timely_probe_since(connection_index, Picoseconds{header.probe.send_time_ps});
+  const Picoseconds send_time{header.probe.send_time_ps};
+  const bool is_superseded = is_slow && prober_.has_timely_probe_since(connection_index, send_time);
   if (liveness.is_silent()) {
     prober_.end_silence(now);
     if (is_superseded) {
@@ -107,7 +107,7 @@ bool FabricLossDetector::handle_probe_reply(LossRecovery& recovery, const Contex
     paths.replace_verified_route(plane, label, false);
   }
   liveness.record_answer(now);
-  prober_.record_reply(profile, header, liveness, connection_index, now);
+  prober_.record_reply(profile, header, plane, liveness, connection_index, now);
   return true;
 }
 

@@ -62,6 +62,8 @@ class RttEstimator {
     // Longer round trips than the queues allow come from a delay fault or a loaded host.
     return std::max(profile.loss_deadline, convert_to_duration(1.25F * peak_rtt_) + ack_margin_);
   }
+  // The same with evidence that the packet is in no deep queue.
+  [[nodiscard]] Picoseconds get_unqueued_timeout() const { return 4 * get_query_timeout(); }
   // The time by which a member may follow its siblings.
   [[nodiscard]] Picoseconds get_reorder_window() const {
     return convert_to_duration(2 * peak_skew_);

@@ -1,5 +1,6 @@
 #include "transport/recovery/silence_prober.hpp"
 
+#include <bit>
 #include <utility>
 
 #include "transport/congestion_feedback.hpp"
@@ -17,6 +18,9 @@ constexpr std::int64_t kMinAttemptCount = 32;
 constexpr std::int64_t kDrainRoundTripCount = 4;
 // A NIC with more silent connections spends no extra probes or replies on one of them.
 constexpr std::size_t kFewSilentCount = 16;
+// Staggered probes of all silent connections of a NIC in one interval, unless their planes need
+// more.
+constexpr std::int64_t kMaxStaggeredCount = 32;
 // Each allows about 64 data probes.
 constexpr std::int64_t kMaxFastProbeRenewalCount = 128;
 
@@ -86,8 +90,8 @@ Picoseconds SilenceProber::get_deadline(const Profile& profile, const Connection
 }
 
 void SilenceProber::record_reply(const Profile& profile, const PacketHeader& header,
-                                 ConnectionLiveness& liveness, std::uint32_t connection_index,
-                                 Picoseconds now) {
+                                 std::uint32_t plane, ConnectionLiveness& liveness,
+                                 std::uint32_t connection_index, Picoseconds now) {
   if (connection_index >= silences_.size()) {
     return;
   }
@@ -117,13 +121,29 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
   silence.probe_rtt =
       is_urgent ? std::max(rtt, silence.probe_rtt - reply_interval / kDrainRoundTripCount) : rtt;
   silence.min_probe_rtt = is_urgent ? rtt : std::min(silence.min_probe_rtt, rtt);
+  silence.slow_planes |= std::uint64_t{1} << plane;
   if (!is_slow_round_trip(profile, rtt)) {
+    silence.slow_planes = 0;
     silence.timely_probe_time = std::max(silence.timely_probe_time, send_time);
   }
   if ((header.flags & HeaderFlags::kHasCongestionAge) != 0) {
     silence.congestion_time =
         std::max(silence.congestion_time, now - Picoseconds{header.probe.congestion_age_ps});
   }
+}
+
+Picoseconds SilenceProber::find_slow_rtt(const Profile& profile, std::uint32_t connection_index,
+                                         Picoseconds now) const {
+  if (connection_index >= silences_.size()) {
+    return Picoseconds{0};
+  }
+  const Silence& silence = silences_[connection_index];
+  const Picoseconds rtt = silence.min_probe_rtt;
+  return std::cmp_equal(std::popcount(silence.slow_planes), profile.port_count) &&
+                 rtt > profile.loss_deadline &&
+                 now - silence.reply_time < kDrainRoundTripCount * rtt
+             ? rtt
+             : Picoseconds{0};
 }
 
 // If a path loses most packets, the few probes that arrive must not lose their replies too.
@@ -343,7 +363,12 @@ void SilenceProber::begin_probe_interval(NicContext& nic, const ConnectionLivene
       !silence.has_queue(profile, liveness, now) &&
       interval >=
           probe_count * silent_count * ProbeTimers::kHeaderSlotsPerProbe * profile.header_time) {
-    silence.staggered_count = probe_count - 1;
+    // A path that has passed several probes, but no data, is worth more of them than a dead one.
+    const std::int64_t dense_count =
+        silence.fast_probe_renewal_count > 1
+            ? std::min(kMaxStaggeredCount / silent_count, interval / profile.round_trip)
+            : 0;
+    silence.staggered_count = std::max(probe_count, dense_count) - 1;
   }
   timers_.set_timer(connection_index, now + interval / (silence.staggered_count + 1));
 }

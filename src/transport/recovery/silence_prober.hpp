@@ -14,8 +14,11 @@ class SilenceProber {
   // A silent peer has answered.
   void end_silence(Picoseconds now) { silence_end_time_ = now; }
   // Takes any probe reply of the connection's peer.
-  void record_reply(const Profile& profile, const PacketHeader& header,
+  void record_reply(const Profile& profile, const PacketHeader& header, std::uint32_t plane,
                     ConnectionLiveness& liveness, std::uint32_t connection_index, Picoseconds now);
+  // The round trip of the connection's recent probes, if every plane has delayed them. Otherwise 0.
+  [[nodiscard]] Picoseconds find_slow_rtt(const Profile& profile, std::uint32_t connection_index,
+                                          Picoseconds now) const;
   // Whether the connection fails for lack of progress, even if its peer answers.
   [[nodiscard]] bool has_progress_timeout(const Profile& profile,
                                           const ConnectionLiveness& liveness,
@@ -64,6 +67,7 @@ class SilenceProber {
     std::int64_t fast_probe_renewal_count = 0;    // By replies, since the last progress.
     Picoseconds interval_end_time{0};             // Of the current probe interval.
     std::int64_t staggered_count = 0;             // Staggered probes that are due before then.
+    std::uint64_t slow_planes = 0;                // With a slow reply since the latest timely one.
 
     [[nodiscard]] Picoseconds estimate_queueing_delay(const Profile& profile,
                                                       const ConnectionLiveness& liveness,

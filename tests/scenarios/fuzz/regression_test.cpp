@@ -626,7 +626,7 @@ TEST(KnownIssueHeavyLossTest, WriteTakesAtMostTenTimesItsIdealTime) {
 }
 
 // From seed 1000000100187. The NICs receive nothing while they wait for the crashed host.
-TEST(KnownIssueAnnouncementTest, FastFlapAtMostDoublesTheControlPackets) {
+TEST(RegressionTest, FastFlapAtMostDoublesTheControlPackets) {
   const std::string text = R"(
     fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 2, link_delay = "100ns" }
     transport = { timeout = "5ms" }
@@ -636,9 +636,7 @@ TEST(KnownIssueAnnouncementTest, FastFlapAtMostDoublesTheControlPackets) {
   const auto count_control_packets = [&](const std::vector<std::string>& overrides) {
     return record_run(parse_scenario(text, overrides)).totals.counters.control_packets;
   };
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LE(count_control_packets({}), 2 * count_control_packets({"fault.1="})),
-      "count_control_packets");
+  EXPECT_LE(count_control_packets({}), 2 * count_control_packets({"fault.1="}));
 }
 
 TEST(RegressionTest, IdealTimeIsALowerBoundUnderDelayFaults) {

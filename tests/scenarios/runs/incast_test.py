@@ -257,6 +257,24 @@ traffic = [{ pattern = "incast", senders = 1, size = 8, writes = 20000 }]
 """
         )
 
+    def test_tiny_writes_beside_a_dead_link_of_the_receiver(self) -> None:
+        self.assert_within_limits(
+            """seed = 277
+fabric = { hosts = 65, link_rate = "400Gbps", port_buffer = "8MiB" }
+job = { steps = 3, step_period = "1us" }
+traffic = [{ pattern = "incast", size = [27, 894] }]
+[[fault]]
+target = "nic-link"
+nic = 0
+plane = 0
+kind = "down"
+direction = "down"
+silent = true
+at = "1us"
+""",
+            fair_share_us=[8.5, 8.5, 8.5],
+        )
+
 
 class SlowDegradedReceiverTest(IncastTestCase):
     def test_incast_whose_acks_take_slow_links(self) -> None:

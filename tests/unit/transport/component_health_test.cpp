@@ -44,6 +44,17 @@ TEST(ComponentHealthTest, EachRelapseOfALinkQuadruplesItsHoldDown) {
   }
 }
 
+TEST(ComponentHealthTest, LosslessTestEndsOnlyTheFirstHoldDown) {
+  ComponentHealth health;
+  for (const Picoseconds now : {0ms, 1ms}) {
+    health.record_failure(kLinkScale, Evidence::kLoss, now, now);
+    health.record_answer(kLinkScale, now + kMinRtt);
+    EXPECT_EQ(health.get_state(), ComponentHealth::State::kHeld);
+    health.record_lossless_test(kLinkScale, now + 60us);
+    EXPECT_EQ(health.is_retired(), now != 0ms);
+  }
+}
+
 TEST(ComponentHealthTest, RelapsedPortStaysInUseAndGetsAPenalty) {
   ComponentHealth health;
   run_outage(health, kPortScale, 0us);

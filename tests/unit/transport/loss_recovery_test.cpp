@@ -277,7 +277,7 @@ TEST(LossRecoveryTest, ProbesResumeWhileADataProbeWaitsBehindAShortBacklog) {
 // A short round trip lowers the age at which a stripe is overdue. The timer follows only when the
 // search for data releases the acknowledged stripe from the repair list.
 TEST(LossRecoveryTest, PollRunsATimerThatTheSearchForDataMakesDue) {
-  TestNetwork network;
+  TestNetwork network({.tail_parity = false});  // The next deadline must be the stripe's timer.
   std::vector<TestPacket> acks;
   network.set_filter([&](TestPacket& packet) {
     if (!packet.is_data()) {

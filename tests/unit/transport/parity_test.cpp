@@ -120,6 +120,15 @@ TEST_F(ParityTest, RepairsTheShortLastPacket) {
   EXPECT_EQ(count_observed_losses(), 1);
 }
 
+TEST_F(ParityTest, LonePacketGetsARowOnlyIfItsAckIsOverdue) {
+  const Picoseconds healthy_time = run_write(100);
+  EXPECT_EQ(get_counters(kSender).parity_packets, 0);
+  lost_indices_ = {0};
+  EXPECT_LE(run_write(100), 3 * healthy_time + 500ns);
+  EXPECT_EQ(get_counters(kSender).parity_packets, 1);
+  EXPECT_EQ(count_observed_losses(), 1);
+}
+
 TEST_F(ParityTest, RepairedLatePacketIsNeitherLostNorSpurious) {
   filter_ = [](TestPacket& packet) {
     packet.delay += packet.is_data() && packet.get_packet_index() == 395 ? 12us : 0us;
