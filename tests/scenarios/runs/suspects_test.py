@@ -378,6 +378,19 @@ class SlowSuspectsTest(SuspectsTestCase):
             self.assertGreater(len(expected), 20)
             self.assertEqual(expected.difference(*groups.values()), set())
 
+    def test_dead_links_that_senders_meet_at_different_times_are_not_flapping(self) -> None:
+        rows = self.diagnose_scenario("""
+            fabric = {hosts=128, nics_per_leaf=64}
+            fault = [{target="fabric-link", kind="down", count=40}]
+            [[traffic]]
+            pattern = "all-to-all"
+            size = "256KiB"
+            group_size = 64
+            placement = "random"
+            jitter = "300us"
+            """)
+        self.assertEqual([row.split(",")[-1] for row in rows], 40 * ["down"])
+
     def test_names_exactly_the_five_bad_links(self) -> None:
         self.compute_digest(str(CASE_DIRECTORY / "five-bad-links.toml"))
         self.assertCountEqual(
