@@ -143,13 +143,6 @@ bool GrantPacer::handle_feedback(NicContext& nic, const CongestionFeedback& feed
   if (has_overrun || has_lost_stripe) [[unlikely]] {
     draw_send_time(nic, has_lost_stripe ? feedback.dropped_count : kMaxStripeSize,
                    feedback.packet_size, now);
-    // The first bursts that overflowed the queue end a little over a round trip after they began.
-    // A lone packet that returns into their end loses another one.
-    if (has_lost_stripe && feedback.dropped_count == 1 &&
-        static_cast<float>(feedback.sender_count) < profile.bandwidth_delay_product) {
-      next_send_time_ = std::max(next_send_time_,
-                                 now + std::min(profile.drain_time, profile.round_trip) * 3 / 10);
-    }
     return has_lost_stripe;
   }
   // The grants alone would keep the queue full that this connection's burst has filled.

@@ -116,9 +116,8 @@ TEST(ShortWriteIncastTest, OnePacketWritesKeepToTheirGrantsInALaterStep) {
   EXPECT_LT(record.totals.counters.retransmitted_packets, record.totals.counters.data_packets);
 }
 
-// The highest time at `percentile` among the steps of a 512-to-1 incast.
-Picoseconds measure_worst_percentile(const std::vector<std::string>& overrides,
-                                     std::size_t percentile) {
+// The highest p99 among the steps of a 512-to-1 incast.
+Picoseconds measure_worst_p99(const std::vector<std::string>& overrides) {
   const Scenario scenario = parse_scenario(R"(
     fabric = { hosts = 65 }
     job = { steps = 3 }
@@ -135,14 +134,9 @@ Picoseconds measure_worst_percentile(const std::vector<std::string>& overrides,
   Picoseconds worst_time{0};
   for (std::vector<Picoseconds>& step_times : times) {
     std::ranges::sort(step_times);
-    worst_time = std::max(worst_time, step_times.at(std::min(step_times.size() * percentile / 100,
-                                                             step_times.size() - 1)));
+    worst_time = std::max(worst_time, step_times.at(step_times.size() * 99 / 100));
   }
   return worst_time;
-}
-
-Picoseconds measure_worst_p99(const std::vector<std::string>& overrides) {
-  return measure_worst_percentile(overrides, 99);
 }
 
 void expect_bounded_steps(const std::vector<std::string>& overrides, Picoseconds fair_time) {
@@ -217,13 +211,12 @@ TEST(MixedIncastTest, LongWriteLeavesRoomForShortOnes) {
   EXPECT_LE(measure_worst_p99(kBesideLongWrite), 5 * 13us);
 }
 
-// Lone packets beside eight long writes have a fair-share time of over 10.3 us. Even the slowest
-// is within three times that, although some are trimmed by the first bursts.
+// Lone packets beside eight long writes have a fair-share time of 10 us.
 TEST(MixedIncastTest, ShortWritesBesideALongOneFinishInTime) {
   std::vector<std::string> overrides = kBesideLongWrite;
   overrides.insert(overrides.end(), {"traffic.0.size=4kB", "traffic.0.jitter=100us",
                                      "traffic.1.senders=8", "traffic.1.size=8MB"});
-  EXPECT_LE(measure_worst_percentile(overrides, 100), 3 * 10'300ns);
+  expect_bounded_steps(overrides, 10us);
 }
 
 TEST(MixedIncastTest, TinyFirstWritesFinishInTimeBeforeLargeOnes) {

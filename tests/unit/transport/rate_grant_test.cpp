@@ -109,20 +109,8 @@ TEST_F(RateGrantTest, PacerSendsAtTheGrantInShorterStripesIfItIsSmall) {
   }
 }
 
-TEST_F(RateGrantTest, TrimmedLonePacketOfFewSendersWaitsForTheEndOfTheirFirstBursts) {
-  pacer_.handle_feedback(nic_,
-                         {.send_time = now_,
-                          .in_flight_count = 1,
-                          .packet_size = 4160,
-                          .dropped_count = 1,
-                          .sender_count = 16,
-                          .grant_divisor = CompactNumber::encode(16)},
-                         now_);
-  EXPECT_EQ(pacer_.get_limit(profile_, 0, now_).time - now_, profile_.round_trip * 3 / 10);
-}
-
-TEST_F(RateGrantTest, TrimmedLonePacketOfManySendersWaitsAtMostItsOwnInterval) {
-  constexpr int kDivisor = 256;
+TEST_F(RateGrantTest, TrimmedLonePacketWaitsAtMostItsOwnInterval) {
+  constexpr int kDivisor = 16;
   for (int index = 0; index < 20; ++index) {
     pacer_.handle_feedback(nic_,
                            {.send_time = now_,
