@@ -168,8 +168,8 @@ The 160 scripts of earlier releases' bugs ran on 36dcae13, and 147 passed unchan
 | Change | Review |
 | --- | --- |
 | Two equal sides of a partition may both finish | A changed rule. The test now also requires a confirmed fault and equal files on both sides |
-| The pacer's test is split at its rule's sender count; a timer's test turns tail parity off | As strict |
+| A timer's test turns tail parity off, since a deferred row would be its next deadline | As strict |
 | Four expected failures became ordinary tests | The same seeds and limits |
-| Lone packets beside eight long writes: the slowest within 30.9 us, in place of the p99 within 30 | Less strict on the p99, by 3%. The job's fair share is 10.3 us, not 10 |
+| Lone packets beside eight long writes: the slowest within 30.9 us, in place of the p99 within 30 | Less strict on the p99, by 3%. Its owner withdrew the change and its mechanism, and the test has its original limit |
 
 Wrong guess: the first pipelined seeds passed `--pipelining on` to a scenario with dependent traffic, which is never pipelined. They passed, and tested nothing, until the check counted the rounds.

@@ -39,3 +39,14 @@ transport = { path_label = "entropy" }
 traffic = [{ pattern = "incast", size = 222413 }]
 """
         )
+
+    @unittest.expectedFailure
+    def test_a_few_packets_a_sender_without_trimming(self) -> None:
+        self.assert_promise_holds(
+            """seed = 3
+fabric = { hosts = 128, trimming = false }
+transport = { path_label = "entropy" }
+job = { steps = 3 }
+traffic = [{ pattern = "incast", size = 9000, jitter = "50us" }]
+"""
+        )
