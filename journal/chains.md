@@ -75,3 +75,5 @@ The losses that remain have one cause: a hinted chain outweighs a write whose su
 Without any hint, 25 of 200 jobs are over 1% slower than 0.3.0 as well, and 6 over 3%.
 
 Ring collectives in graphs get the hint from `GraphLayout::count_later_rounds`. Trees and pipelined broadcasts have none.
+
+On two later sets of 200 jobs, from odd seeds 50001 and 60001, the limit lowers the worst ratio to 0.3.0 from 1.28 to 1.13 and from 1.32 to 1.15, and the jobs over 1.03 from 25 to 15 and from 27 to 24. The mean stays at 0.97. The target of no job over 1.01 is missed by 26 and 33.

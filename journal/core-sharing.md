@@ -77,6 +77,7 @@ A far write that ends with the near ones completes a round trip after them. The 
 
 The earlier attempt probably failed because the far write released its share one of its own round trips early, and the near senders took it within one of theirs.
 On 46 random jobs of that kind the chosen weight takes 0.933 of the earlier time (worst 1.05), and 0.951 (1.16) with the early release. The faster loop changed nothing there, and cost one incast 43%, so it is removed.
+On 100 later jobs of six kinds across pods, all of these changes together take 0.943 of the earlier time, and 1.03 at worst.
 A constant weight, which also turned off the ring's catching up, gave campus.toml eight times the trims.
 
 ## Tight all-reduces

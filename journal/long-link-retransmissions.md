@@ -73,3 +73,6 @@ B was needed only for the dispatch, which the hint now starts. A and C pay where
 What is lost: a skewed exchange from a list, a graph or a size range has no hint, and takes as long as in 0.3.0.
 
 Wrong guess: a fan-in concerns only its own write. A permutation's write behind it on the same connection kept the low rate for a round trip, which was the 1.86.
+
+Two later sets of 200 jobs, from even seeds 50000 and 60000, on which nothing was chosen: 0.915 and 0.887 of the time of 0.3.0, with 14 and 18 jobs over 1.01, and 5 and 10 over 1.03. The equal start had 53 and 48 over 1.03.
+The worst, 1.28 and 1.49, each lose a round trip to a few drops or trims that 0.3.0 happens not to have; the second is an incast, and is the same with the equal start. Skewed exchanges lose up to 12%.
