@@ -47,10 +47,6 @@ BySignal<double> bound_survivals(const Scenario& scenario, const ObservationTabl
   if (cause != Cause::kFault) {
     return survivals;
   }
-  // The transports report the same losses that the logs sample.
-  if (signal == Signal::kLost) {
-    survivals[Signal::kReportedCorrupt] = survivals[Signal::kReportedLost] = survivals[signal];
-  }
   const bool is_outage =
       count_outages(scenario, table, hypothesis) != 0 ||
       (!is_lateness(signal) &&
