@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sched.h>
 #include <sys/mman.h>
 
@@ -434,6 +435,36 @@ TEST_F(NcclPluginTest, VersionTenTalksToVersionEleven) {
 
   check_transfer(inbound, kRendezvousSize);
   check_transfer(outbound, kRendezvousSize);
+}
+
+using SlowKnownIssueNcclAbortTest = NcclPluginTest;
+
+TEST_F(SlowKnownIssueNcclAbortTest, IdleSenderOfVersionTenFailsItsPeerWhenItCloses) {
+  const auto& plugin = load_plugin<PluginV10>("ncclNetPlugin_v10");
+  check_result(plugin.initialize(record_warning, nullptr));
+  const auto connect_to = [&](const Object& context) {
+    HandleBytes handle{};
+    Object listener = open_listener(context, handle);
+    void* sender = nullptr;
+    poll_until([&] {
+      check_result(plugin.connect(0, nullptr, handle.data(), &sender, nullptr));
+      return sender != nullptr;
+    });
+    return Link{{sender, plugin.functions.close_sender}, accept_sender(std::move(listener))};
+  };
+  const Link other_communicator = connect_to(second_);
+  Link link = connect_to(first_);
+  void* receive = post_receive(link.receiver, {});
+  link.sender.reset();
+
+  Result result = Result::kSuccess;
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{3};
+  while (result == Result::kSuccess && std::chrono::steady_clock::now() < deadline) {
+    int is_done = 0;
+    result = get_functions().test_request(receive, &is_done, nullptr);
+    std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result, Result::kRemoteError), "result");
 }
 
 TEST_F(NcclPluginTest, SumsAreRightWithLossAndADeadPlane) {
