@@ -79,8 +79,10 @@ bool is_within_bound_error(const FabricConfig& fabric, const ObservationTable& t
   if (hypothesis.population.signal == Signal::kLateData) {
     return hypothesis.events.size() < kMinRefutingEventCount;
   }
+  // The members of one stripe meet equal queues in their planes, so they are one observation.
+  const bool is_one_stripe = hypothesis.intervals.front().begin == hypothesis.intervals.back().end;
   if (hypothesis.population.signal != Signal::kLost ||
-      (fabric.trimming && hypothesis.events.size() >= kMinRefutingEventCount)) {
+      (fabric.trimming && hypothesis.events.size() >= kMinRefutingEventCount && !is_one_stripe)) {
     return false;
   }
   return std::ranges::all_of(hypothesis.events,

@@ -391,6 +391,21 @@ class SlowSuspectsTest(SuspectsTestCase):
             """)
         self.assertEqual([row.split(",")[-1] for row in rows], 40 * ["down"])
 
+    def test_one_stripe_whose_headers_overflow_confirms_no_nic(self) -> None:
+        self.diagnose_scenario("""
+            seed = 41000529
+            transport = {path_label="entropy", congestion_control="nscc"}
+            traffic = [{pattern="incast", size="2MB", senders=142}]
+            [fabric]
+            hosts = 72
+            nics_per_host = 2
+            nics_per_leaf = 4
+            link_delay = "50ns"
+            port_buffer = "16KiB"
+            control_buffer = "4KiB"
+            """)
+        self.assertNotIn("confirmed", self.list_statuses())
+
     def test_names_exactly_the_five_bad_links(self) -> None:
         self.compute_digest(str(CASE_DIRECTORY / "five-bad-links.toml"))
         self.assertCountEqual(
