@@ -44,7 +44,7 @@ The threads have no barrier, so 17 leaves take 17/16 of the time of 16 instead o
 
 ## Checks
 
-1,500 random scenarios gave the same results and the same status in every round, with halves in 7 of 8 windows. 39 runs of the main job's traffic on two to five local workers, with up to six kills each, had one process's files and no fallback.
+1,500 random scenarios gave the same results and the same status in every round, with halves in 7 of 8 windows. 49 runs of the main job's traffic on two to five local workers, with up to six kills each, had one process's files and no fallback.
 
 ## Measurements
 
@@ -71,6 +71,16 @@ In 245 pipelined rounds of 47 ms, with a mean owner busy for 20, the last owner 
 
 Both were the planner's mistakes. In four traces no machine had more than 1.35 times the median throughput, and only 50 to 90% of such a lead lasted for the next 300 rounds, against 65 to 95% of a deficit. A speed is now at most
 what the mean time gives, and the first measurement of a lead counts half, like the later ones. A pipelined owner's time is at least that of its slowest leaf, so a stalling machine loses all its leaves instead of half. Neither change was measured alone.
+
+The final run, of 2d172e06, took 169 s on a cluster whose median machine had 8.6% steal time, against 1.9% in the run of 105 s. That is 5.9 times its limit, against 4.9. Across its 31 switches the median ratio was 0.93.
+In a pipelined round of 89 ms, the threads of that round's slowest machine were busy for 71 on average, so little slack is left to gain. Its four moves stalled it for 10 s and ended with 8 to 31 leaves a machine: it does not show that the planner's changes pay.
+
+`bench/cluster/stall_cost.py` stops four local workers of one leaf for 2 to 30 ms at random. With 2d172e06, alternately, on a machine of 32 cores whose load of 80 to 100 added stalls of its own; one digest:
+
+| Injected stalls | `off`, s | `on`, s | `auto`, s |
+| --- | --- | --- | --- |
+| 15% of the time | 15.8, 16.3, 15.9 | 14.4, 14.8, 14.1 | 14.7, 13.1, 13.4 |
+| None | 10.9, 11.2, 11.4 | 9.5, 9.6, 10.3 | 10.9, 10.4, 10.5 |
 
 ## What stands in the way
 

@@ -23,3 +23,6 @@ Two workers of two threads, 256 hosts, one run each: packing and sockets fell fr
 
 The main job with 512 hosts, release build, alternately: one process of 8 threads used 168, 171 and 175 s of CPU time, and four workers of 2 threads 182, 179 and 191 s, so 1.05 to 1.09 times as much. All had one digest.
 The machine's load was 45 on 32 cores, so the wall times (61, 50 and 43 s against 56, 49 and 44 s) say nothing about the target of 1.15.
+
+With 2d172e06 and half the bytes, at a load of 80: one process of 4 threads took 42.0, 44.0 and 33.9 s, and four workers of one thread 52.4, 47.2 and 40.0 s. That is 1.07 to 1.25 times the wall time for 1.01 to 1.03 times the CPU time.
+A descheduled worker's leaves cannot go to another thread, so the load works against the workers. The target is still not measured on a quiet machine.
