@@ -21,7 +21,7 @@ from rows import BENCH_DIRECTORY, Row, make_rows
 from runner import DEFAULT_POLICY, POLICIES, Run, Runner, RunnerOptions
 
 ROOT_DIRECTORY = BENCH_DIRECTORY.parents[1]
-DOCS_PATH = ROOT_DIRECTORY / "docs" / "transport-results.md"
+DOCS_PATH = BENCH_DIRECTORY / "comparison.md"
 TABLE_START = "<!-- comparison: start -->"
 TABLE_END = "<!-- comparison: end -->"
 MAX_THREADS_PER_RUN = 8
