@@ -61,6 +61,8 @@ The same load on the leaves' arbiters, 2.7% with 256 NICs, explains the 1.026 at
 The cores of that job are a third full, so the reports change nothing. A flow below the share that every NIC could have now reserves 7/8 of that share, and stays silent until the next refresh or an unsolicited cut.
 Sums also wait for twice the time that one round of reports takes. On 2,048 NICs in leaves of 256, without faults, the step fell from 1.023 to 1.010. With the refresh forced to 32 intervals, 120 small random jobs kept their mean (0.994) and their worst.
 
+At full size, with the far peers' weight too, the step now takes 6,325 us, or 1.008.
+
 Not chosen: reporting the measured rate instead of a reservation, since a stale rate hides an overload; a longer interval for all, which slows jobs that the cores bound; and rotating the role, which brings a dead host back into it.
 
 ## Far peers first
