@@ -86,6 +86,33 @@ There a step's excess deviates by about its mean, so 30 independent values canno
 
 A month of the main job's traffic on 128 NICs, with steps of 2.6 ms, gave 0.112%, 0.112% and 0.114% from 30, 40 and 160 steps, with half-widths of 7%, 6% and 6%. It has no full run.
 
+## Release 0.4.0
+
+The estimator is unchanged, and all these seeds are new.
+
+| Seeds | Transport | Median error | Covered |
+| --- | --- | --- | --- |
+| 5001 to 5040 | Before the release's last changes | 2.8% | 38 of 40 |
+| 6001 to 6040 | Final | 6.1% | 37 of 40 |
+| Both | | 4.2% | 75 of 80 |
+| Graphs, 1000001 to 1000016 | Earlier | 1.7% | 15 of 16 |
+
+I tried three corrections of the transport's part T, whose standard error is s, on all 96 results. The geometric mean of the errors was 3.5% without one.
+
+| Correction | Geometric mean |
+| --- | --- |
+| Shrinking by T^2 / (T^2 + k s^2), with k = 0.1, 0.3 and 1 | 3.5%, 3.4%, 3.8% |
+| A factor of 0.9 or 1.1 | 3.3%, 4.1% |
+| No negative T | 3.5% |
+
+None gains more than a draw varies, so none was adopted. What stands in the way is unchanged: the 35 of 80 scenarios that the ideal times do not explain have a median error of 20%, and the others 0.6%.
+
+Graphs were refused because a NIC's own chain does not say which nodes a fault delays. It need not: a sample measures the time beyond whatever the timeline predicted. Only the bound on a connection's size and the memory of cached steps had to know of graphs.
+
+The month at full size took 1,040 s on 32 machines of 8 cores, in two rounds of five samples of two steps. A dry run with invented results had predicted both rounds, and a half-width of 5.5%; it was 5.6%.
+The measured steps with faults varied by about 4 us, against a prior of about 100 us, so the interval is mostly that prior, and the second round only outweighed it.
+A prior that falls with the number of NICs would halve the time. There is no full run of that size to check one against.
+
 ## Known gaps
 
 - A NIC that fails between a step's ideal end and its real end stalls that step, and the timeline misses it: 8% of one scenario's loss.

@@ -33,6 +33,7 @@ A fit reads only probabilities that are rounded to `float`, and the cache's key 
 The links' replacements are found against one state and applied in order; one whose events have changed meanwhile is found again. One thread does the same.
 
 What stands in the way: each round's greedy pass over all events is serial, and so are the merges and the join of the logs. They are about half of the field job's remaining time.
+With 5,243 dead links at 8,192 hosts, three threads kept only 1.3 cores busy for about 13 s. The full-size field job, on 16 machines without writes.csv, still spent about 45 s after its last step, on the search and the other results.
 
 ThreadSanitizer made a small run with faults take 16 s instead of 4, which CI cannot afford in every test. tests/unit/suspects compiles its own instrumented copy of the search.
 
@@ -56,11 +57,11 @@ Each rule was switched off in the runs in which it acts, on 4,000 seeds (3100000
 | Lossy subsets; covering links; bounds on other faults (first 1,500 seeds) | +27; +18; +37 | +8; +2; +2 | 0; 0; +19 | No |
 | Minor intervals; split costs (first 1,500 seeds) | +12; +15 | 0 | +2; 0 | No: each has a regression test |
 
-That removes about 150 lines. The rest pays, so the target of 9,000 lines for the four features is out of reach by deletion.
+That removes about 150 lines, fewer than the threads and the corrections added: the suspects went from 5,697 to 5,883. The rest pays, so the target of 9,000 lines for the four features is out of reach by deletion.
 A margin of 5 or 6 instead of 4 lost 50 or 102 rows and no healthy one: the errors are wrong optima and misfits, not close calls. Four of the seven are one run, in which
 a permutation has eight lossy NICs and the search selects their peers.
 
-## Three errors at full size
+## Four errors at large sizes
 
 The survey's runs have at most 384 NICs, and showed none of these.
 
@@ -68,6 +69,21 @@ The survey's runs have at most 384 NICs, and showed none of these.
   Several outages now need more arrivals than the time before the first explains.
 - **The main job's dead leaf was one of 12 candidates.** With under one report for each port, the test for even loss is a coin toss. A reported outage now takes clear evidence for a subset.
 - **At 4,096 hosts, all 1,299 dead links stayed candidates.** Six logged packets gave the whole fabric a rate of 0.29 in two instants, which was compared with the links' rates of reports. Only rates from one source are compared now.
+- **At 8,192 hosts with 5,243 dead links and a step of 150 us, one run listed none of them, and a nearly equal one 4,675.** Such a stray rate of logged losses also counted as an explanation of all reports nearby.
+  Without that rule the second run lists 5,089; I had not saved the first one's evidence. On 200 sampled seeds it costs 2 of 310 listed faults.
+
+## The final survey: a miss
+
+Seeds 41000001 to 41002000 with the release's transport gave 12 healthy rows of 3,962 (0.30%), after 0.09% on the 4,000 above. I suspected the deletions, but the code before them makes the same 12 errors.
+
+| Rows | Cause |
+| ---: | --- |
+| 6, in two runs | Several hosts or NICs stop together, and read as planes or leaves |
+| 2, in one run | Both leaves of two NICs are down for 10 us, and only those NICs signal it |
+| 3, in three runs | A lossy NIC is confirmed among losses on many NICs or in every plane |
+| 1 | A healthy incast: one stripe's eight trimmed headers overflowed, and counted as eight observations. Corrected afterwards |
+
+With pods, 5 of 452 confirmed rows were healthy on 300 seeds.
 
 ## A gray link that loses three packets
 
