@@ -57,5 +57,5 @@ The abort test first expected the peer's receive to fail when the sender aborts 
 
 ## No GPU
 
-Every request for a GPU machine failed. The scripts of `bench/nccl` have therefore never run under NCCL. `compare_results.py` and `kill_rank.py` passed with their
+Every request for a GPU machine failed: 8 at first, and 9 more over 90 minutes before the release. The scripts of `bench/nccl` have therefore never run under NCCL. `compare_results.py` and `kill_rank.py` passed with their
 CUDA calls removed and the CPU back end in NCCL's place, which tests the scripts and `libpacket_loss.so`. `measure_bandwidth.py` has not run at all.

@@ -90,6 +90,9 @@ So about 30 us is the limit without helpers, which is TCP's time. The sender als
 - A receiver that is a megabyte behind draws hundreds of queries, about a tenth of its time. The sender could hold them while ACKs arrive; that was not tried.
 - On a busy machine helpers gain nothing: the kernel wakes them on the caller's core.
 
+The final build, on the same Xeon at a load of 16 to 24, takes 7.2 us for 64 B (1.29 times UCX; 1.29 at a load of 80 too) and 30.5 for the stream (1.17 times Open MPI's TCP).
+What stands in the way of a level stream is the one receiving thread: a checksum, the transport's work and two more copies than TCP for each packet.
+
 ### The simulator's profile slowed UDP
 
 `make build` compiles the transport with a profile of simulations, in which every branch of UDP is cold. Development builds have no profile, which hid it.
