@@ -83,7 +83,8 @@ Seeds 41000001 to 41002000 with the release's transport gave 12 healthy rows of 
 | 3, in three runs | A lossy NIC is confirmed among losses on many NICs or in every plane |
 | 1 | A healthy incast: one stripe's eight trimmed headers overflowed, and counted as eight observations. Corrected afterwards |
 
-With pods, 5 of 452 confirmed rows were healthy on 300 seeds.
+With pods, 5 of 452 confirmed rows were healthy on 300 seeds. campus.toml at full size confirmed its 64 lossy fabric links and its spine,
+but listed none of its 16 lossy core links, its dead core or its dead leaf. That came too late to be examined.
 
 ## A gray link that loses three packets
 
