@@ -39,3 +39,9 @@ not leave `build/bin/spray`.
 `make demo` now takes 55 and 56 s (two runs, about 104 CPU-seconds) on 2 cores of a machine that was
 busy with other work, with the packages already installed. The margin is small: the report's JSON
 code and the scenario parser are the next 25 CPU-seconds to look at.
+
+## ThreadSanitizer on a slow processor
+
+On a 2.1 GHz Xeon a step of the tests' small scenario takes 0.29 s under ThreadSanitizer, 35 times as long as in release, and the same in the commit before.
+`CopiedCheckpointTest` resumes 1,000 such steps, which then exceed its deadline of 240 s. `-O2` and a build without the library's assertions changed the time by under 7%: it is in the runtime's check of each load.
+The test is about files, and the other tests of `--resume` start the same threads, so the `tsan` preset omits it. It still runs in release and under AddressSanitizer.
