@@ -50,6 +50,41 @@ On the Zen 3 the first three rows together took 0.95, 1.04 and 1.08 of the time,
 - **Smaller tables.** By heaptrack a write has 203 bytes in the sender's tables, 44 in the receiver's and 40 in the placement check; 16 bytes are 1 GiB.
   The set-up alone takes 19.9 GiB, so 22 GiB would leave 2 GiB for what now takes 14.7.
 
+## The result
+
+The main job on 32 vCPUs of a Zen 3, both programs from `make build`, in this order:
+
+| Seconds | First | Second | Third | Peak GiB |
+| --- | --: | --: | --: | --: |
+| 0.3.0 | 287.8 | 262.2 | 241.8 | 33.0 |
+| cff61242 | 255.7 | 237.9 | 242.6 | 34.4 |
+
+The medians give **0.93**, inside the range of 0.3.0's runs. The digest, 0ec53d07fe61b14f, and writes.csv equal those of 32 machines.
+
+The third run took 6.1 times the limit of 40 s. That limit is an estimate for this protocol: 25 cache lines from memory for each of 2.4 billion stripes, at an assumed 100 GB/s; 1,800 instructions a stripe would take 21 s.
+With today's engine the limit is the leaves' 7,293 s of CPU time on 32 cores, or 228 s.
+
+| Part | Seconds |
+| --- | --: |
+| Set-up | 0.6 |
+| 1,614 windows | 236.2 |
+| Between the windows | 0.5 |
+| The step's end | 3.0 |
+| Results and output | 2.1 |
+
+| Window, finished by | 50% of the threads | 90% | The last |
+| --- | --: | --: | --: |
+| Mean | 141.5 ms | 144.6 ms | 146.3 ms |
+| Typical | 145.7 ms | 148.7 ms | 150.4 ms |
+| Slowest 1% | 328.9 ms | 337.1 ms | 340.8 ms |
+
+Over the whole windows the threads compute for 96.5% of the time, wait for each other for 3.4%, and are descheduled for 0.1%. The last thread is behind by about half of a leaf's 9 ms.
+The slowest windows are probably those in which the writes complete; the trace does not say.
+
+The cases of bench/speed, at 0377c0ff against 9f93114 in three alternating runs, take 1.1 to 2.7 times as long by their medians. The worst are 10% loss (4.6 s against 1.7), step.toml on 16 threads (1.8 against 0.88),
+the list of a million rows (4.4 against 2.2) and one step of all-to-all.toml (0.39 against 0.20). Their CPU times are 1.3 to 1.8 times as long, so a serial part at the end has grown too; it was not profiled.
+step.toml on one thread takes 13.9 s against 8.5. 9f93114 did not run the hour's job or typical hardware with today's scenarios.
+
 ## What stands in the way
 
 The threads are busy, so each needs less to do. With inlined functions resolved, the profile of the steady state is flat: its most expensive instruction has 0.7%.
