@@ -110,3 +110,147 @@ Both took 1.016 of ideal. Restoring the links took the trims from 116 to 76 mill
 1. On 32 machines: the main job's table again, the slowest write of the main job, of typical hardware, of the field job and of the campus.
 2. Do the files of a run with an injected fault, a power loss, a pause, a partition and a destroyed coordinator equal an undisturbed run's, and what does the power loss add?
 3. On 1,000 machines of one core: the main job's table, through a lost worker. No smaller cluster has the three hops and the tail of 512 owners.
+
+## The release: the main job on 32 machines of 8 cores
+
+`make build` of 2d172e06, default options, one run. The digest and writes.csv equal one process's.
+
+168.7 s on 32 workers of 8 threads, 5.9 times the limit of 28.8 s: the leaves' 7370 s of CPU time, without packing, on all 256 cores. The owners sent 150.7 GB.
+
+| Part | Rounds | Time |
+| --- | --: | --: |
+| start-up | 1 | 1.1 s |
+| window | 1595 | 146.1 s |
+| checkpoint | 10 | 6.5 s |
+| recovery or move | 9 | 10.2 s |
+| step boundary | 1 | 0.9 s |
+| results and output |  | 4.0 s |
+
+The longest recoveries or moves: 2.91 s, 2.87 s, 1.97 s, 1.84 s, 171.4 ms.
+
+| Phase, finished by | 50% | 90% | The last | Long tail |
+| --- | --: | --: | --: | --: |
+| Start-up | 745.2 ms | 885.5 ms | 1.07 s | 188.9 ms |
+| Mean round: exchange | 13.0 ms | 23.2 ms | 35.3 ms | 12.1 ms |
+| Mean round: computing | 37.1 ms | 61.1 ms | 91.6 ms | 30.5 ms |
+| Typical round: exchange | 16.3 ms | 22.9 ms | 29.9 ms | 7.0 ms |
+| Typical round: computing | 41.1 ms | 62.1 ms | 83.4 ms | 21.2 ms |
+| Slowest 1% of rounds: exchange | 54.0 ms | 98.4 ms | 147.5 ms | 49.2 ms |
+| Slowest 1% of rounds: computing | 108.1 ms | 179.5 ms | 289.3 ms | 109.8 ms |
+| Mean checkpoint: pause | 267.7 ms | 398.4 ms | 521.4 ms | 122.9 ms |
+| Mean checkpoint: both copies on disk | 1.45 s | 3.17 s | 4.79 s | 1.62 s |
+| Results, from the last window | 1.59 s | 1.75 s | 1.77 s | 22.7 ms |
+| Output, on the coordinator |  |  | 3.14 s |  |
+
+| The owners' threads, up to each round's 90% | Share |
+| --- | --: |
+| Simulating | 25.7% |
+| Packing and unpacking | 6.2% |
+| Descheduled in a leaf: steal time or preemption | 8.2% |
+| Waiting for the exchange | 25.5% |
+| Waiting for the machine's other threads | 8.1% |
+| Waiting for slower machines | 26.1% |
+
+| Share of a machine's cores, over all rounds | 50% | 90% | Highest |
+| --- | --: | --: | --: |
+| Sending and receiving: the socket threads | 2.3% | 2.8% | 3.3% |
+| The kernel, for all processes | 6.7% | 7.5% | 9.3% |
+| Steal time | 8.6% | 14.6% | 18.9% |
+| Idle | 57.3% | 75.2% | 80.0% |
+| Waiting for the disk (iowait) | 0.1% | 0.2% | 0.3% |
+| Writes and fsync, in the background | 0.5% | 0.9% | 0.9% |
+
+| Why the last owner was behind the mean one | A round | In all |
+| --- | --: | --: |
+| Its last thread was descheduled: steal time or preemption | 21.2 ms | 33.8 s |
+| That thread woke late, or the main thread did | 9.7 ms | 15.5 s |
+| More CPU time for a packet: a slower machine | 6.0 ms | 9.5 s |
+| More work | 1.0 ms | 1.6 s |
+| Its input came later | 12.9 ms | 20.6 s |
+
+32 machines were last at least once. The most frequent ones' shares of the rounds, with their steal time: 11% (14%), 9% (10%), 8% (16%), 7% (10%), 7% (14%).
+
+**It is still the tail, and the target of 35 s is missed.** These machines were worse than the first: the median one lost 8.6% of its time against 1.9%. The earlier build did not run on them,
+so the measurement shows neither a gain nor a loss of the half windows and the new planner. The four moves stalled it for 9.6 s. In a pipelined round, "woke late" can also hold the wait for the other owners' first halves.
+
+The other runs on these machines:
+
+| Job | Machines | Time | Slowest write over ideal | Remarks |
+| --- | --: | --- | --- | --- |
+| `campus.toml` | 32 | 484 s; its limit is 121 s | 1.008 | P3 held. The suspects lack the 16 lossy core links, the dead core and the dead leaf |
+| `meridian-field.toml`, no checkpoints | 15 | 418 s, about 55 of them output | 1.016 | P3 inconclusive. 5,210 links are confirmed as `down`. The workers' peaks add up to 114 GiB, where `spray check` gives 41 for one process |
+| `hardware.preset=typical`, no checkpoints | 8 | 341 s | 1.011 | P3 held. The suspects lack the four slow links |
+
+The month of `meridian-month.toml` ran on the first machines and build: 1,040 s for 10 samples, with a half-width of 5.6%.
+
+### Failures
+
+One run had an injected fault and four failures. Its digest and CSV files equal an undisturbed run's.
+
+| Failure | Cost |
+| --- | --- |
+| An owner loses its power, 13 s after the last checkpoint's state | A stall of 6.6 s; the target is 5 |
+| A worker is paused for 10 s | No new epoch: it had no leaves |
+| Three owners are cut off for 12 s | They were declared lost only after 7.5 s. They held both copies of an image, so the run went back to time 0 until one returned |
+| The coordinator's machine is destroyed; the same command with `--resume` runs on another, with an empty directory | 55 s until the first epoch, of which 30 are the wait for the 32nd worker, which had been on that machine |
+
+## The release: the main job on 500 machines of one core
+
+A request for 1,000 machines was refused, and 500 was the largest size. One of them only coordinated, and 457 were owners. An owner lost its power at full traffic, which stalled the run for 2.4 s. The files equal the 32 machines'.
+
+135.7 s, 10.2 times the limit of 13.3 s: the leaves' 6,625 s of CPU time on 499 cores. 0.3.0 had taken 98 s on 512 other machines, and 73 to 84 s on 1,000.
+
+`time_table.py` takes a spare that replays beside a slow owner for a late owner, which made the mean exchange negative. The tables below therefore leave out the rounds within three of one that had a replica; the script does not do that yet.
+
+| Part | Rounds | Time |
+| --- | --: | --: |
+| start-up | 1 | 1.5 s |
+| window | 1260 | 95.0 s |
+| checkpoint | 16 | 2.1 s |
+| beside a replica, or with changed owners: 178 handovers and the loss | 338 | 27.7 s |
+| step boundary | 1 | 0.5 s |
+| results and output |  | 8.8 s |
+
+| Phase, finished by | 50% | 90% | The last | Long tail |
+| --- | --: | --: | --: | --: |
+| Start-up | 801.9 ms | 1.08 s | 1.49 s | 409.0 ms |
+| Mean round: exchange | 10.1 ms | 16.3 ms | 32.1 ms | 15.8 ms |
+| Mean round: computing | 22.4 ms | 32.2 ms | 75.4 ms | 43.2 ms |
+| Typical round: exchange | 9.5 ms | 14.9 ms | 29.8 ms | 14.9 ms |
+| Typical round: computing | 21.7 ms | 30.7 ms | 67.9 ms | 37.3 ms |
+| Slowest 1% of rounds: exchange | 15.0 ms | 32.3 ms | 60.3 ms | 27.9 ms |
+| Slowest 1% of rounds: computing | 31.1 ms | 54.5 ms | 232.4 ms | 177.9 ms |
+| Mean checkpoint: pause | 16.0 ms | 27.3 ms | 82.8 ms | 55.6 ms |
+| Mean checkpoint: both copies on disk | 193.8 ms | 329.9 ms | 595.3 ms | 265.4 ms |
+| Results, from the last window | 3.17 s | 3.63 s | 3.79 s | 158.0 ms |
+| Output, on the coordinator |  |  | 5.54 s |  |
+
+| The owners' threads, up to each round's 90% | Share |
+| --- | --: |
+| Simulating | 26.8% |
+| Packing and unpacking | 5.3% |
+| Descheduled in a leaf: steal time or preemption | 4.7% |
+| Waiting for the exchange | 34.6% |
+| Waiting for slower machines | 28.6% |
+
+The median machine spent 3.7% of its time in the socket threads and 0.3% in writes to disk.
+
+| Why the last owner was behind the mean one | A round | In all |
+| --- | --: | --: |
+| It was descheduled: steal time or preemption | 35.8 ms | 45.1 s |
+| More CPU time for a packet: a slower machine | 2.3 ms | 2.9 s |
+| More work | 3.2 ms | 4.1 s |
+| Its input came later | 10.4 ms | 13.1 s |
+
+316 machines were last at least once, and none in more than 3% of the rounds.
+
+## What stands in the way
+
+| Machines | Time | Limit | What holds it |
+| --- | --: | --: | --- |
+| [One of 32 cores](engine-speed-sixth-pass.md#the-result) | 243 s | 228 s | The threads compute for 96.5% of a window, so only a cheaper packet helps |
+| 32 of 8 cores | 105 and 169 s | 22 and 29 s | Every one of 1,600 rounds waits for the core that is stopped longest at that moment |
+| 500 of one core | 136 s | 13 s | The same: 90% of the owners have finished after 32 ms of 75 |
+
+No assignment of leaves can help much, because the last machine changes from round to round. On 32 machines, 90% of the owners need 42 to 61 ms a round, which is still 67 s or more in all.
+On 500 machines, repeating each leaf on a second one (`--recovery replicas`) is the remedy that the table suggests; it needs twice the machines, and was not measured here.
