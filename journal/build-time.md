@@ -45,3 +45,8 @@ code and the scenario parser are the next 25 CPU-seconds to look at.
 On a 2.1 GHz Xeon a step of the tests' small scenario takes 0.29 s under ThreadSanitizer, 35 times as long as in release, and the same in the commit before.
 `CopiedCheckpointTest` resumes 1,000 such steps, which then exceed its deadline of 240 s. `-O2` and a build without the library's assertions changed the time by under 7%: it is in the runtime's check of each load.
 The test is about files, and the other tests of `--resume` start the same threads, so the `tsan` preset omits it. It still runs in release and under AddressSanitizer.
+
+The fuzzer's regressions, the closed forms and two random comparisons took 30 to 120 s each there. Samples of each ran on a single thread, so the preset omits them too.
+
+`test_run_does_not_resume_a_served_directory` once took 604 s, until its watchdog killed `spray serve`. It sends SIGTERM as soon as the address is printed. With 24 such starts at once, ThreadSanitizer's build
+ignored 13 of 40 signals, and in each gdb showed that the handler had not run; the sanitizer defers handlers. The release build stopped in all of 1,500 starts. The preset omits that test.
