@@ -81,6 +81,14 @@ With today's engine the limit is the leaves' 7,293 s of CPU time on 32 cores, or
 Over the whole windows the threads compute for 96.5% of the time, wait for each other for 3.4%, and are descheduled for 0.1%. The last thread is behind by about half of a leaf's 9 ms.
 The slowest windows are probably those in which the writes complete; the trace does not say.
 
+With 2,048 hosts at 8fcef554, in three rounds of which the first had a busy host:
+
+| Ratio of wall times | Target | First | Second | Third |
+| --- | --: | --: | --: | --: |
+| Typical hardware, to 0.3.0 | 0.55 | 1.04 | 0.93 | 0.93 |
+| The field job, to typical hardware | 1.3 | 1.74 | 1.39 | 1.34 |
+| Four local workers, to one process | 1.15 | 0.79 | 1.12 | 1.11 |
+
 The cases of bench/speed, at 0377c0ff against 9f93114 in three alternating runs, take 1.1 to 2.7 times as long by their medians. The worst are 10% loss (4.6 s against 1.7), step.toml on 16 threads (1.8 against 0.88),
 the list of a million rows (4.4 against 2.2) and one step of all-to-all.toml (0.39 against 0.20). Their CPU times are 1.3 to 1.8 times as long, so a serial part at the end has grown too; it was not profiled.
 step.toml on one thread takes 13.9 s against 8.5. 9f93114 did not run the hour's job or typical hardware with today's scenarios.
