@@ -67,17 +67,14 @@ void EpochDriver::judge_losses(Clock::time_point now) {
         return lost_worker_ids_.contains(member.id);
       })) {
     membership_.reset_loss_counts();
+    has_new_failure_ = false;
     for (const PlanMember& member : plan_.members) {
       membership_.get_worker(member.id).consecutive_timeout_count = 0;
     }
   }
   for (const std::uint64_t id : membership_.quarantine_flapping_workers(now)) {
-    const WorkerRecord& worker = membership_.get_worker(id);
     log_event(fmt::format("{} is quarantined: it was lost repeatedly between two checkpoints",
-                          worker.format_name()));
-    if (worker.quarantine_count == 1) {  // No earlier attempt has lacked it.
-      fruitless_epoch_count_ = 0;
-    }
+                          membership_.get_worker(id).format_name()));
   }
 }
 
@@ -87,7 +84,7 @@ bool EpochDriver::start_epoch(Clock::time_point now) {
   if (!plan) {
     return false;
   }
-  if (++fruitless_epoch_count_ > kMaxFruitlessEpochCount) {
+  if (!has_new_failure_ && ++fruitless_epoch_count_ > kMaxFruitlessEpochCount) {
     throw RunError(fmt::format("{} attempts in a row failed before {} of simulated time",
                                kMaxFruitlessEpochCount, format_duration(max_time_)));
   }
@@ -134,7 +131,7 @@ void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
   plan_.committed_step_count = directory_.get_writer().get_finished_step_count();
   is_running_ = is_state_sound_ = true;
   catch_up_start_time_ = plan_.continued_epoch != 0 ? std::optional(now) : std::nullopt;
-  has_restore_failed_ = false;
+  has_restore_failed_ = has_new_failure_ = false;
   step_reports_.clear();
   stuck_reports_.clear();
   failed_links_.clear();
@@ -258,14 +255,11 @@ void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
       std::ranges::any_of(plan_.replicas, [&](const Replica& replica) {
         return plan_.members[replica.member].id == worker_id;
       })) {
-    const bool was_quarantined = worker.quarantine_count != 0;
+    has_new_failure_ |= worker.quarantine_count == 0;
     if (membership_.record_replica_loss(worker, /*has_pending_step=*/!step_reports_.empty(),
                                         Clock::now())) {
       log_event(fmt::format("{} is quarantined: it timed out repeatedly without delivering a step",
                             worker.format_name()));
-      if (!was_quarantined) {  // No earlier attempt has lacked it.
-        fruitless_epoch_count_ = 0;
-      }
     }
   }
   if (is_running_ && !replicas_.remove_worker(worker_id)) {

@@ -120,6 +120,9 @@ class EpochDriver {
   DirectiveSequencer directives_{plan_, replicas_};
   DeadlockDetector deadlock_detector_{plan_, membership_};
   std::set<std::uint64_t> lost_worker_ids_;  // Since the start of the last epoch.
+  // The epoch has lost a worker that was never quarantined, so the next one is not a repeated
+  // attempt. Repeated losses of a worker quarantine it, which bounds the number of such epochs.
+  bool has_new_failure_ = false;
   bool serves_clients_ = false;
   bool is_running_ = false;
   bool is_state_sound_ = false;

@@ -49,6 +49,9 @@ class SharedOutboxes {
   [[nodiscard]] SharingSummary summarize_round() const;
   void finish_round(const SharingSummary& summary);
 
+  // Whether it will stay inactive.
+  [[nodiscard]] bool is_unavailable() const { return phase_ == Phase::kUnavailable; }
+
   // All regions, in the same layout on every owner. Empty while inactive.
   [[nodiscard]] ByteSpan get_memory() const;
 

@@ -4,6 +4,7 @@
 
 #include "base/parallel.hpp"
 #include "base/timing_trace.hpp"
+#include "net/channel/thread_start.hpp"
 
 namespace spray::cluster {
 
@@ -55,7 +56,7 @@ bool CheckpointWriter::compress_slice() {
 void CheckpointWriter::start_storing(std::uint32_t thread_count) {
   // One image is in the network while another is written.
   static constexpr std::uint32_t kMaxTransferCount = 3;
-  storing_thread_ = std::jthread([this, thread_count](const std::stop_token& stop_token) {
+  const auto store_images = [this, thread_count](const std::stop_token& stop_token) {
     const TimingSpan span("store");
     report_.images.resize(leaves_.size());
     run_in_parallel(leaves_.size(), std::min(thread_count, kMaxTransferCount),
@@ -73,7 +74,11 @@ void CheckpointWriter::start_storing(std::uint32_t thread_count) {
     if (!stop_token.stop_requested()) {
       send_report_(report_);
     }
-  });
+  };
+  storing_thread_ = start_optional_thread(store_images);
+  if (!storing_thread_.joinable()) {
+    store_images({});
+  }
 }
 
 }  // namespace spray::cluster

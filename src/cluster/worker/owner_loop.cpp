@@ -290,7 +290,9 @@ engine::RoundStatus OwnerLoop::run_halves(const engine::RoundCommand& command) {
 
 bool OwnerLoop::select_pipelining() const {
   return context_.replica.rank == 0 && progress_.round >= live_round_ &&
-         plan_.can_pipeline_windows() && !shared_outboxes_ && engine::can_split_windows(model_) &&
+         plan_.can_pipeline_windows() &&
+         (!shared_outboxes_ || shared_outboxes_->is_unavailable()) &&
+         engine::can_split_windows(model_) &&
          (plan_.pipelining_mode == PipeliningMode::kOn ||
           pipelining_selector_.selects_pipelining());
 }
@@ -597,8 +599,11 @@ void OwnerLoop::apply_directive(InjectFaults directive) {
   const Picoseconds min_start = std::chrono::ceil<std::chrono::microseconds>(
       std::max({directive.min_start, get_fault_horizon(),
                 attached_nics_ ? attached_nics_->get_client_time() : Picoseconds{0}}));
+  Picoseconds delay{0};  // One for the request, so that its faults keep their offsets.
+  for (const Fault& fault : directive.faults) {
+    delay = std::max(delay, min_start - get_first_effect_time(fault));
+  }
   for (Fault& fault : directive.faults) {
-    const Picoseconds delay = std::max(min_start - get_first_effect_time(fault), Picoseconds{0});
     if (fault.start + delay > kMaxRunTime) {
       directive.faults.clear();
       break;

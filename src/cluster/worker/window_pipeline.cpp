@@ -1,5 +1,6 @@
 #include "cluster/worker/window_pipeline.hpp"
 
+#include <system_error>
 #include <utility>
 
 #include "base/machine.hpp"
@@ -57,6 +58,8 @@ WindowPipeline::WindowPipeline(OwnerState& state, OwnerContext& context,
     for (std::uint32_t thread = 0; thread < partition.get_thread_count(); ++thread) {
       threads_.emplace_back([this, thread] { run_thread(thread); });
     }
+  } catch (const std::system_error&) {
+    stop_threads();  // The rest of the worker needs the remaining threads.
   } catch (...) {
     stop_threads();
     throw;
@@ -95,6 +98,8 @@ engine::RoundStatus WindowPipeline::run_window(const WindowOptions& options) {
   has_successor_ = options.has_successor;
   context_.wake_pipeline();
   const Half& second_half = get_half(first_half_index_ + 1);
+  while (threads_.empty() && run_next_half(/*thread=*/0, lock)) {
+  }
   condition_.wait(lock,
                   [&] { return error_ ? running_count_ == 0 : second_half.unfinished_count == 0; });
   if (error_) {

@@ -45,7 +45,8 @@ class WindowPipeline {
     bool has_successor = false;
   };
 
-  // `partition` has `leaves`. The references must outlive the pipeline.
+  // `partition` has `leaves`. The references must outlive the pipeline. If the system refuses a
+  // thread, run_window runs the halves on its caller's thread.
   WindowPipeline(OwnerState& state, OwnerContext& context, engine::Partition& partition,
                  std::span<const std::uint32_t> leaves, PipelineHandlers handlers);
   WindowPipeline(const WindowPipeline&) = delete;

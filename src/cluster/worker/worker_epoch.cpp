@@ -6,6 +6,7 @@
 #include "base/machine.hpp"
 #include "base/timing_trace.hpp"
 #include "cluster/system/heap.hpp"
+#include "net/channel/thread_start.hpp"
 
 namespace spray::cluster {
 namespace {
@@ -34,7 +35,8 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
   }
   if (replica == nullptr) {
     if (context_->plan->members[member].machine_id != context_->plan->members[0].machine_id) {
-      background_thread_ = std::jthread(std::bind_front(&WorkerEpoch::probe_machine, this));
+      background_thread_ =
+          start_optional_thread(std::bind_front(&WorkerEpoch::probe_machine, this));
     }
     return;
   }
@@ -47,7 +49,7 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
   };
   start_mesh();
   if (!context_->plan->routing.is_owner(replica->rank)) {
-    background_thread_ = std::jthread(std::bind_front(prefault_heap, prefault_size_));
+    background_thread_ = start_optional_thread(std::bind_front(prefault_heap, prefault_size_));
     return;
   }
   start_watchdog();

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <system_error>
+#include <thread>
 #include <utility>
 
 namespace spray::cluster {
@@ -19,6 +20,16 @@ Thread start_thread(const std::string& name, Function function) {
     return Thread(std::move(function));
   } catch (const std::system_error& error) {
     throw ThreadStartError(error.code(), "cannot start " + name);
+  }
+}
+
+// The result is not joinable if the system refuses the thread.
+template <typename Function>
+std::jthread start_optional_thread(Function function) {
+  try {
+    return std::jthread(std::move(function));
+  } catch (const std::system_error&) {
+    return {};
   }
 }
 

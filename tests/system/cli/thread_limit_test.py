@@ -1,5 +1,6 @@
 """Commands on a system that refuses a new thread. Sanitizers need more address space than this."""
 
+import re
 import shutil
 import socket
 import unittest
@@ -92,3 +93,33 @@ class SlowRefusedThreadTest(RefusedThreadTestCase):
 
     def test_a_sweep_on_workers_starts_the_run_later(self) -> None:
         self.check_sweep(3, "--workers=2", "--threads=1")
+
+
+class SlowPipelineLimitTest(ClusterTestCase):
+    def start_limited_workers(self, *limits: str) -> list[SprayProcess]:
+        workers = []
+        for index in range(2):
+            command = ["prlimit", *limits, PROGRAM, "worker", f"--join={self.address}"]
+            command += ["--threads=4", f"--state-dir=state{index}"]
+            # Each further arena would take address space from the stacks.
+            workers.append(
+                SprayProcess(["env", "MALLOC_ARENA_MAX=1", *command], self.directory, SECRET)
+            )
+            self.addCleanup(workers[-1].kill_process)
+        return workers
+
+    def test_workers_finish_without_the_threads_of_a_pipeline(self) -> None:
+        scenario = self.read_file("job.toml").replace("steps = 250", "steps = 20")
+        self.write_file("job.toml", re.sub(r"hosts = \d+", "hosts = 32", scenario, count=1))
+        coordinator = self.start_coordinator(2, "--pipelining=on", "--use-all-workers")
+        workers = self.start_limited_workers(LAUNCHER[1], f"--as={(9 << 30) + (7 << 27)}")
+
+        self.assertEqual([worker.wait_for_exit() for worker in workers], [0, 0], workers[0].log)
+        self.assert_undisturbed_results(coordinator, 0)
+
+    def test_workers_that_cannot_share_memory_try_pipelining(self) -> None:
+        coordinator = self.start_coordinator(2, "--use-all-workers", checkpoint_interval="1h")
+        self.start_limited_workers(f"--as={1 << 40}")
+
+        self.assert_undisturbed_results(coordinator, 0)
+        self.assertRegex(self.run_spray("status", "out"), r"rounds, [1-9]\d* pipelined")

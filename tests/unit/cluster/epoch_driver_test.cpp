@@ -134,6 +134,61 @@ TEST_F(IncompleteCheckpointTest, IsNotUsedAfterAFaultThatItLacks) {
   EXPECT_EQ(directory.get_record().checkpoint.time, 10us);
 }
 
+// Each of 40 workers has the memory for two of 40 leaves. No epoch makes progress.
+class WorkerRestartTest : public ::testing::Test {
+ protected:
+  static constexpr std::uint64_t kWorkerCount = 40;
+
+  void SetUp() override {
+    for (std::uint64_t index = 0; index < kWorkerCount; ++index) {
+      join_worker(index);
+    }
+    ASSERT_TRUE(driver.start_epoch(Clock::now()));
+  }
+
+  void join_worker(std::uint64_t storage_id) {
+    JoinRequest request;
+    request.worker.id = next_id++;
+    request.worker.machine_id = request.worker.storage_id = storage_id;
+    request.worker.memory_size = 2;
+    membership.add_worker(request, std::make_shared<NullChannel>());
+  }
+
+  void restart_worker(std::uint64_t id, bool keeps_disk) {
+    membership.remove_worker(id, CloseReason::kDisconnected);
+    driver.handle_worker_loss(id);
+    join_worker(keeps_disk ? membership.get_worker(id).description.storage_id : next_id);
+    ASSERT_TRUE(driver.is_running() || driver.start_epoch(Clock::now()));
+  }
+
+  void restart_first_owner_repeatedly(bool keeps_disk) {
+    for (std::uint64_t index = 0; index < 20 * kWorkerCount; ++index) {
+      restart_worker(driver.get_owner_worker(0).description.id, keeps_disk);
+    }
+  }
+
+  test::TemporaryDirectory output;
+  RunDirectory directory{parse_scenario("fabric.hosts = 8"), output.get_path(), OpenMode::kCreate};
+  Membership membership{1s};
+  EpochDriver driver{
+      directory, membership, {{kWorkerCount, {1.0, 1, {}}}, 0, 0}, {.uses_all_workers = true}, 1h};
+  std::uint64_t next_id = 0;
+};
+
+TEST_F(WorkerRestartTest, RollingRestartsDoNotEndTheRun) {
+  for (std::uint64_t id = 0; id < 3 * kWorkerCount; ++id) {
+    ASSERT_NO_THROW(restart_worker(id, /*keeps_disk=*/id < 2 * kWorkerCount)) << id;
+  }
+}
+
+TEST_F(WorkerRestartTest, LeafThatCrashesEveryOwnerEndsTheRun) {
+  EXPECT_THROW(restart_first_owner_repeatedly(/*keeps_disk=*/true), RunError);
+}
+
+TEST_F(WorkerRestartTest, LeafThatCrashesEveryOwnerAndItsDiskEndsTheRun) {
+  EXPECT_THROW(restart_first_owner_repeatedly(/*keeps_disk=*/false), RunError);
+}
+
 // One leaf with a checkpoint at 100 us. Rank 0 owns it, and only ranks 1 and 2 hold its image.
 class FailedRestoreTest : public ::testing::Test {
  protected:

@@ -50,8 +50,9 @@ class InjectionTest : public ::testing::Test {
     return reports;
   }
 
-  FaultsInjected inject_fault(Picoseconds min_start) {
-    queue.add_request(client, {{"target=plane", "kind=down"}});
+  FaultsInjected inject_fault(Picoseconds min_start,
+                              std::vector<std::string> keys = {"target=plane", "kind=down"}) {
+    queue.add_request(client, {std::move(keys)});
     InjectFaults directive = queue.poll_directive().value();
     directive.min_start = min_start;
     context.directives.push_value(encode_message<Directive>(directive));
@@ -80,6 +81,17 @@ TEST_F(InjectionTest, NoFaultStartsInTheIdleTimeOfAFinishedStep) {
   ASSERT_EQ(reports.size(), 3);
   for (const StepFinished& report : reports) {
     EXPECT_EQ(report.fault_horizon, (report.step + 1) * 10ms);
+  }
+}
+
+TEST_F(InjectionTest, KeepsOffsetsOfStaggeredFaults) {
+  const FaultsInjected report = inject_fault(
+      5ms, {"target=plane", "kind=down", "count=3", "duration=200us", "stagger=500us"});
+
+  ASSERT_EQ(report.faults.size(), 3);
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(report.faults[index].start, 5040us + index * 500us);
+    EXPECT_EQ(report.faults[index].end, 5240us + index * 500us);
   }
 }
 
