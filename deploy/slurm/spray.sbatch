@@ -31,12 +31,13 @@ run_with_restarts() {
 }
 
 # With a topology plugin, SLURM_TOPOLOGY_ADDR is the node's switches and then its name.
+# A requeue keeps the job's id, so only the same job finds the workers' records.
 # shellcheck disable=SC2317  # srun calls it.
 run_worker() {
   local zone=
   [[ ${SLURM_TOPOLOGY_ADDR:-} == *.* ]] && zone=${SLURM_TOPOLOGY_ADDR%.*}
   run_with_restarts spray worker --join "$SPRAY_COORDINATOR_ADDRESS" ${zone:+--zone "$zone"} \
-    --state-dir "$SPRAY_STATE_DIR/$SLURMD_NODENAME"
+    --state-dir "$SPRAY_STATE_DIR/$SLURM_JOB_ID/$SLURMD_NODENAME"
 }
 export -f run_with_restarts run_worker
 

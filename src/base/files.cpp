@@ -323,8 +323,11 @@ void create_directory_tree(const AnchoredPath& path) { create_directory_with_mod
 
 void create_private_directory(const AnchoredPath& path) {
   create_directory_with_mode(path, S_IRWXU);
-  if (const auto status = find_status(path, AT_SYMLINK_NOFOLLOW);
-      status && status->st_uid != geteuid()) {
+  // systemd's StateDirectory= is root's link to a directory of the service.
+  const auto entry = find_status(path, AT_SYMLINK_NOFOLLOW);
+  const auto target = find_status(path, 0);
+  if (entry && target &&
+      (target->st_uid != geteuid() || (entry->st_uid != geteuid() && entry->st_uid != 0))) {
     throw std::system_error(EPERM, std::generic_category(),
                             path.to_string() + " belongs to another user");
   }

@@ -30,12 +30,16 @@ std::optional<std::uint64_t> read_number(const std::string& path, std::string_vi
 // version 1 for `controller`, or in that of version 2 if `controller` is empty.
 std::vector<std::string> list_control_groups(const std::string& controller = {}) {
   const std::string root = "/sys/fs/cgroup/" + controller;
-  const std::string prefix = ":" + controller + ":";
   std::vector<std::string> directories;
   std::ifstream file("/proc/self/cgroup");
   for (std::string line; std::getline(file, line);) {
-    if (line.erase(0, line.find(':')).starts_with(prefix + "/")) {
-      for (std::string group = line.substr(prefix.size()); !group.empty();
+    // ID:CONTROLLERS:PATH, where a hierarchy may have several controllers, as "cpu,cpuacct".
+    const std::size_t first = line.find(':') + 1;
+    const std::size_t end = line.find(":/", first);
+    if (end != std::string::npos &&
+        ("," + line.substr(first, end - first) + ",").find("," + controller + ",") !=
+            std::string::npos) {
+      for (std::string group = line.substr(end + 1); !group.empty();
            group.erase(group.rfind('/'))) {
         directories.push_back(root + group);
       }
@@ -70,6 +74,14 @@ std::uint32_t get_usable_core_count() {
     std::uint64_t period = 0;
     if (std::ifstream(directory + "/cpu.max") >> quota >> period) {
       count = std::min(count, (quota + period - 1) / period);
+    }
+  }
+  for (const std::string& directory : list_control_groups("cpu")) {
+    std::int64_t quota = 0;  // -1: unlimited.
+    std::int64_t period = 0;
+    if (std::ifstream(directory + "/cpu.cfs_quota_us") >> quota && quota > 0 &&
+        std::ifstream(directory + "/cpu.cfs_period_us") >> period) {
+      count = std::min<std::uint64_t>(count, (quota + period - 1) / period);
     }
   }
   return static_cast<std::uint32_t>(count);

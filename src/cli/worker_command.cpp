@@ -1,4 +1,7 @@
+#include <unistd.h>
+
 #include <algorithm>
+#include <csignal>
 #include <cstdlib>
 
 #include "cli/cluster_options.hpp"
@@ -59,6 +62,9 @@ class WorkerCommand : public Command {
     options_.join_timeout =
         parse_wall_duration("--join-timeout", join_timeout_, options_.join_timeout);
     ignore_closed_pipes();
+    if (getpid() == 1) {  // Process 1 of a container ignores a signal that has no handler.
+      std::signal(SIGTERM, [](int) { std::_Exit(static_cast<int>(ExitStatus::kRunFailed)); });
+    }
     cluster::retain_freed_memory(options_.thread_count);
     const cluster::WorkerRestarter restarter;
     options_.hang_policy = {[restarter](const std::string& description) {

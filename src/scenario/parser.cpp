@@ -14,6 +14,7 @@
 #include "scenario/text.hpp"
 #include "scenario/traffic_parser.hpp"
 #include "scenario/transport_parser.hpp"
+#include "scenario/writer.hpp"
 
 namespace spray {
 namespace {
@@ -157,7 +158,7 @@ StreamedScenario parse_root(const DocumentNode& document, const std::filesystem:
           fmt::format("this build reads scenario format version {}", kScenarioFormatVersion));
     }
   }
-  const TableReader root(ValueReader(document), kTopLevelKeys);
+  const TableReader root(ValueReader{document}, kTopLevelKeys);
   Scenario scenario;
   if (const auto seed = root.find_value("seed")) {
     scenario.seed = seed->read_wide_integer(0, UINT64_MAX);
@@ -234,6 +235,31 @@ std::vector<Fault> parse_fault(const std::vector<std::string>& assignments,
   FaultParser fault_parser(scenario, topology);
   fault_parser.add_fault(ValueReader(table));
   return fault_parser.get_faults();
+}
+
+void validate_faults(const std::vector<Fault>& faults, const FabricConfig& fabric) {
+  const auto has_name = []<typename Enum>(Enum value) {
+    return static_cast<std::size_t>(value) < list_enum_names<Enum>().size();
+  };
+  for (const Fault& fault : faults) {
+    if (!has_name(fault.target) || !has_name(fault.kind) || !has_name(fault.direction) ||
+        fault.start < 0ns || fault.end < fault.start) {
+      throw InputError("a stored fault has an invalid target, kind, direction or time");
+    }
+  }
+  const DocumentNode document =
+      parse_scenario_document(format_fault_tables(faults), {}, "stored faults");
+  Scenario scenario;
+  scenario.fabric = fabric;
+  const Topology topology(fabric);
+  FaultParser fault_parser(scenario, topology);
+  const TableReader root(ValueReader{document}, kTopLevelKeys);
+  for (const ValueReader& block : read_blocks(root, "fault", kMaxFaultCount)) {
+    fault_parser.add_fault(block);
+  }
+  if (fault_parser.get_faults() != faults) {
+    throw InputError("a stored fault has a value that does not apply to its target or kind");
+  }
 }
 
 }  // namespace spray

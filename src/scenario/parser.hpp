@@ -44,4 +44,8 @@ DocumentNode parse_scenario_document(std::string_view text,
 std::vector<Fault> parse_fault(const std::vector<std::string>& assignments,
                                const Scenario& scenario);
 
+// For injected faults that were stored: requires that each is what the parser makes of its
+// [[fault]] table on `fabric`.
+void validate_faults(const std::vector<Fault>& faults, const FabricConfig& fabric);
+
 }  // namespace spray

@@ -381,6 +381,14 @@ std::string format_scenario(const Scenario& scenario) {
   return writer.get_text();
 }
 
+std::string format_fault_tables(const std::vector<Fault>& faults) {
+  TomlWriter writer;
+  for (const Fault& fault : faults) {
+    write_fault(writer, fault);
+  }
+  return writer.get_text();
+}
+
 std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario) {
   std::vector<ScenarioFile> files{{kResolvedScenarioName, format_scenario(scenario)}};
   for (std::size_t index = 0; index < scenario.traffic.size(); ++index) {

@@ -27,6 +27,9 @@ std::string quote_toml_string(std::string_view text);
 // that format_scenario_files returns.
 std::string format_scenario(const Scenario& scenario);
 
+// Only the [[fault]] tables.
+std::string format_fault_tables(const std::vector<Fault>& faults);
+
 // "scenario.toml", then one file for each list or graph block. They belong in one directory.
 std::vector<ScenarioFile> format_scenario_files(const Scenario& scenario);
 

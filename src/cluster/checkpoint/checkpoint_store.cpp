@@ -10,6 +10,7 @@
 #include "base/files.hpp"
 #include "base/hash.hpp"
 #include "cluster/checkpoint/column_codec.hpp"
+#include "cluster/checkpoint/state_directory.hpp"
 #include "cluster/system/machine.hpp"
 #include "net/channel/log.hpp"
 
@@ -38,13 +39,16 @@ std::optional<ImageId> parse_file_name(std::string_view name) {
 }
 
 template <typename Function>
-void visit_image_files(const fs::path& directory, Function visit_file) {
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
-       entry.increment(error)) {
-    if (const auto id = parse_file_name(entry->path().filename().native())) {
-      visit_file(*id, entry->path());
+void visit_image_files(const fs::path& state_directory, Function visit_file) {
+  try {
+    const AnchoredPath directory = open_state_directory(state_directory);
+    for (const std::string& name : list_directory(directory)) {
+      if (const auto id = parse_file_name(name)) {
+        visit_file(*id, directory / name);
+      }
     }
+  } catch (const std::system_error&) {
+    return;  // Each write logs the reason.
   }
 }
 
@@ -119,11 +123,6 @@ void decode_image(const ImageId& id, ByteSpan image,
 
 CheckpointStore::CheckpointStore(fs::path state_directory)
     : state_directory_(std::move(state_directory)) {
-  try {
-    create_private_directory(state_directory_);
-  } catch (const std::system_error& error) {
-    log_event(fmt::format("cannot use the state directory: {}", error.what()));
-  }
   struct stat status {};
   stat(state_directory_.c_str(), &status);
   storage_id_ = hash_values(get_machine_id(), status.st_dev, status.st_ino);
@@ -137,8 +136,8 @@ std::uint64_t CheckpointStore::measure_free_size() const {
 
 bool CheckpointStore::write_image(const ImageId& id, ByteSpan image) const {
   try {
-    create_private_directory(state_directory_);
-    replace_private_file(get_image_path(id), std::bind_front(write_in_slices, image));
+    replace_private_file(open_state_directory(state_directory_) / format_file_name(id),
+                         std::bind_front(write_in_slices, image));
     return true;
   } catch (const std::system_error& error) {
     log_event(fmt::format("cannot write a checkpoint image: {}", error.what()));
@@ -148,12 +147,13 @@ bool CheckpointStore::write_image(const ImageId& id, ByteSpan image) const {
 
 Bytes CheckpointStore::read_image(const ImageId& id) const {
   try {
-    Bytes image = read_file(get_image_path(id));
+    const AnchoredPath path = open_state_directory(state_directory_) / format_file_name(id);
+    Bytes image = read_state_file(path);
     if (compute_checksum(image) == id.checksum) {
       return image;
     }
-    log_event(fmt::format("removing {}: it fails its checksum", get_image_path(id).string()));
-    fs::remove(get_image_path(id));
+    log_event(fmt::format("removing {}: it fails its checksum", path.to_string()));
+    remove_entry(path);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::no_such_file_or_directory) {
       log_event(fmt::format("cannot read a checkpoint image: {}", error.what()));
@@ -164,8 +164,8 @@ Bytes CheckpointStore::read_image(const ImageId& id) const {
 
 std::vector<ImageId> CheckpointStore::list_images() const {
   std::vector<ImageId> ids;
-  visit_image_files(state_directory_, [&](const ImageId& id, const fs::path& path) {
-    if (path.extension() == kExtension) {
+  visit_image_files(state_directory_, [&](const ImageId& id, const AnchoredPath& path) {
+    if (path.get_path().extension() == kExtension) {
       ids.push_back(id);
     }
   });
@@ -174,16 +174,11 @@ std::vector<ImageId> CheckpointStore::list_images() const {
 
 void CheckpointStore::remove_images(std::uint64_t run_id, std::uint64_t first_sequence,
                                     std::uint64_t end_sequence) const {
-  visit_image_files(state_directory_, [&](const ImageId& id, const fs::path& path) {
+  visit_image_files(state_directory_, [&](const ImageId& id, const AnchoredPath& path) {
     if (id.run_id == run_id && id.sequence >= first_sequence && id.sequence < end_sequence) {
-      std::error_code ignored_error;
-      fs::remove(path, ignored_error);
+      remove_entry(path);
     }
   });
-}
-
-fs::path CheckpointStore::get_image_path(const ImageId& id) const {
-  return state_directory_ / format_file_name(id);
 }
 
 }  // namespace spray::cluster

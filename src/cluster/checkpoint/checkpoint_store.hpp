@@ -46,7 +46,7 @@ void decode_image(const ImageId& id, ByteSpan image,
 // The images in a state directory, which threads, workers and runs may share.
 class CheckpointStore {
  public:
-  // A directory that cannot be created makes every write fail; the worker can still compute.
+  // Each call uses open_state_directory. If that fails, so does each write.
   explicit CheckpointStore(std::filesystem::path state_directory);
 
   // Equal for the workers that share the directory on one machine.
@@ -70,8 +70,6 @@ class CheckpointStore {
                      std::uint64_t end_sequence) const;
 
  private:
-  [[nodiscard]] std::filesystem::path get_image_path(const ImageId& id) const;
-
   std::filesystem::path state_directory_;
   std::uint64_t storage_id_ = 0;
 };

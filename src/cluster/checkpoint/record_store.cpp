@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/files.hpp"
+#include "cluster/checkpoint/state_directory.hpp"
 #include "net/channel/log.hpp"
 
 namespace spray::cluster {
@@ -37,7 +38,8 @@ std::optional<ReplicatedRecord> read_record_file(const fs::path& path) {
     std::uint32_t format_version = 0;
     std::uint64_t checksum = 0;
     Bytes body;
-    deserialize_values(read_file(path), format_version, checksum, body);
+    deserialize_values(read_state_file(open_state_directory(path.parent_path()) / path.filename()),
+                       format_version, checksum, body);
     if (format_version > kRecordFormatVersion || checksum != compute_checksum(body)) {
       throw RunError("it fails its checksum, or has a later format version");
     }

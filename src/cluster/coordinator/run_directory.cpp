@@ -12,6 +12,7 @@
 #include "cluster/coordinator/result_spool.hpp"
 #include "cluster/protocol/leaf_result.hpp"
 #include "net/channel/log.hpp"
+#include "scenario/parser.hpp"
 #include "store/cluster_files.hpp"
 #include "store/names.hpp"
 
@@ -69,6 +70,7 @@ RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directo
     store::remove_local_images(get_path());
     return;
   }
+  validate_faults(record_.injected_faults, get_scenario().fabric);
   const std::optional<RunProgress> progress = store_.is_resumed() ? read_progress() : std::nullopt;
   store_.prepare_files(/*keeps_progress=*/progress.has_value());
   create_private_directory(get_cluster_directory(get_path()));
@@ -194,6 +196,7 @@ void RunDirectory::commit_faults(const std::vector<Fault>& faults) {
 }
 
 void RunDirectory::restart_with_faults(std::vector<Fault> injected_faults, std::uint64_t run_id) {
+  validate_faults(injected_faults, get_scenario().fabric);
   store_.get_directory()->get_record().run_id = record_.run_id = run_id;
   record_.injected_faults = std::move(injected_faults);
   store_.save_injected_faults(record_.injected_faults);

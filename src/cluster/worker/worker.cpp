@@ -8,6 +8,7 @@
 #include <map>
 
 #include "base/machine.hpp"
+#include "cluster/checkpoint/state_directory.hpp"
 #include "cluster/system/machine.hpp"
 #include "cluster/worker/fencing_notifier.hpp"
 #include "cluster/worker/record_holder.hpp"
@@ -374,6 +375,9 @@ class Worker {
 
 }  // namespace
 
-void run_worker(const WorkerOptions& options) { Worker(options).serve_run(); }
+void run_worker(const WorkerOptions& options) {
+  check_state_directory(choose_state_directory(options));
+  Worker(options).serve_run();
+}
 
 }  // namespace spray::cluster

@@ -35,8 +35,9 @@ struct WorkerOptions {
   HangPolicy hang_policy;
 };
 
-// Serves a run until it has finished. Throws InputError if an address cannot be used or the
-// coordinator refuses this worker, and RunError if the run fails or no coordinator answers.
+// Serves a run until it has finished. Throws InputError if an address or the state directory
+// cannot be used or the coordinator refuses this worker, and RunError if the run fails or no
+// coordinator answers.
 void run_worker(const WorkerOptions& options);
 
 }  // namespace spray::cluster
