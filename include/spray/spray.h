@@ -3,7 +3,8 @@
  * Every function may be called from any thread, concurrently, except that no call on an endpoint
  * may overlap or follow its spray_close_endpoint. A function that returns spray_result has no
  * effect when it fails, and spray_get_last_error then describes the cause. The exceptions are
- * SPRAY_ERROR_OUT_OF_MEMORY and SPRAY_ERROR_SYSTEM on an open endpoint, which must then be closed.
+ * SPRAY_ERROR_OUT_OF_MEMORY and SPRAY_ERROR_SYSTEM on an open endpoint, which may have failed for
+ * ever: it then sends, places and acknowledges nothing, and must be closed.
  */
 #ifndef SPRAY_SPRAY_H
 #define SPRAY_SPRAY_H

@@ -9,8 +9,10 @@
 
 #include "base/error.hpp"
 #include "host/api/compact_address.hpp"
+#include "host/api/last_error.hpp"
 #include "host/api/open_backend.hpp"
 #include "host/backend/conversion.hpp"
+#include "host/backend/library_thread.hpp"
 #include "host/backend/random.hpp"
 #include "transport/work.hpp"
 
@@ -29,17 +31,14 @@ class QueueFullError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// A fixed buffer, so that reporting an allocation failure allocates nothing.
-thread_local std::array<char, 1024> last_error{};
-
 spray_result report_error(spray_result result, const std::exception& error) {
-  const std::string_view message = error.what();
-  last_error[message.copy(last_error.data(), last_error.size() - 1)] = '\0';
+  spray::api::set_last_error(error.what());
   return result;
 }
 
 template <typename Function>
 spray_result run_call(Function function) noexcept {
+  spray::backend::allocate_exception_state();
   try {
     function();
     return SPRAY_SUCCESS;
@@ -279,7 +278,7 @@ spray_result spray_get_time(spray_endpoint* endpoint, uint64_t* time_ns) {
       [&] { require_argument(time_ns, "time_ns") = get_backend(endpoint).get_time().count(); });
 }
 
-const char* spray_get_last_error() { return last_error.data(); }
+const char* spray_get_last_error() { return spray::api::get_last_error(); }
 
 const char* spray_get_status_name(spray_write_status status) {
   if (status >= SPRAY_WRITE_HOST_CRASHED) {

@@ -19,7 +19,9 @@ enum class AddressKind : std::uint8_t { kUdp = 1, kSimulated = 2 };
 //
 // An implementation is thread-safe, and makes progress (sends, places and acknowledges) while the
 // application makes no call. It throws InputError for an invalid argument and RunError or
-// std::system_error for a failure of the system. The API layer has already checked pointers, flags,
+// std::system_error for a failure of the system. A call that throws has had no effect, or the
+// endpoint has failed for ever: it then sends, places and acknowledges nothing, also in its
+// destructor, and revoke_region still succeeds. The API layer has already checked pointers, flags,
 // sizes and the number of outstanding writes. The destructor is spray_close_endpoint.
 class Backend {
  public:

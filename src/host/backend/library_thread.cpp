@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <csignal>
+#include <exception>
 
 namespace spray::backend {
 namespace {
@@ -27,9 +28,16 @@ class SignalBlocker {
 
 std::thread start_library_thread(const char* name, std::function<void()> function) {
   const SignalBlocker blocker;
-  std::thread thread(std::move(function));
+  std::thread thread([thread_function = std::move(function)] {
+    allocate_exception_state();
+    thread_function();
+  });
   pthread_setname_np(thread.native_handle(), name);
   return thread;
+}
+
+void allocate_exception_state() {
+  [[maybe_unused]] const volatile int exception_count = std::uncaught_exceptions();
 }
 
 }  // namespace spray::backend

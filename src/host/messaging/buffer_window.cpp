@@ -34,6 +34,7 @@ void BufferWindow::add_message(std::size_t size) {
 }
 
 void BufferWindow::handle_credit(std::uint32_t size) {
+  check_protocol(size <= buffered_size_, "a credit for more bytes than it has buffered");
   buffered_size_ -= size;
   request_time_.reset();
 }

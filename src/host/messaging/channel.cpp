@@ -25,7 +25,13 @@ template <typename Function>
 void Channel::run_or_fail(Function function) {
   try {
     function();
-  } catch (const std::exception& error) {
+  } catch (const Error& error) {
+    context_.settings.log_error(error);
+    fail_channel();
+  } catch (const ProtocolError& error) {
+    // What follows could take the position of a lost message.
+    has_invalid_input_ = has_peer_lost_transmit_ = true;
+    context_.settings.handle_failure(error.what());
     context_.settings.log_error(error);
     fail_channel();
   }
@@ -85,9 +91,11 @@ void Channel::handle_completion(const spray_completion& completion) {
       kind != NotificationKind::kRecords || !context_.settings.defers_acknowledgements;
   const std::uint32_t upper_bits = has_upper_bits(kind) ? upper_bits_ : 0;
   run_or_fail([&] {
-    handle_notification({kind, upper_bits << kNotificationValueBitCount |
-                                   (completion.immediate & kNotificationValueMask)},
-                        completion.size);
+    if (!has_invalid_input_) {
+      handle_notification({kind, upper_bits << kNotificationValueBitCount |
+                                     (completion.immediate & kNotificationValueMask)},
+                          completion.size);
+    }
     // A peer that was only paused or partitioned does not know of the failure.
     if (has_failed()) {
       writes_.report_failure();
@@ -137,7 +145,9 @@ void Channel::handle_notification(Notification notification, std::uint64_t size)
       sender_.handle_receipts(value);
       break;
     case kPayload:
-      receiver_.handle_payload(value);
+      if (!has_failed_operations_) {  // Without a receipt, the send fails as its receive has.
+        receiver_.handle_payload(value, size);
+      }
       break;
     case kRemoteWrite:
       receiver_.handle_remote_write(size, value);
@@ -146,7 +156,9 @@ void Channel::handle_notification(Notification notification, std::uint64_t size)
       reads_.handle_status(value);
       break;
     case kReadReply:
-      reads_.handle_reply(value);
+      if (!has_failed_operations_) {
+        reads_.handle_reply(value, size);
+      }
       break;
     case kPeerStatus:
       handle_peer_status(static_cast<PeerStatus>(value));
@@ -171,7 +183,7 @@ void Channel::handle_peer_status(PeerStatus status) {
 }
 
 void Channel::handle_records(std::size_t offset, std::size_t size) {
-  SPRAY_CHECK(receive_ring_.has_value());
+  check_protocol(receive_ring_.has_value(), "a record without a ring");
   const std::size_t earlier_buffered_size = matcher_.get_buffered_size();
   for (auto bytes = receive_ring_->consume_bytes(offset, size); !bytes.empty();) {
     const Record record = take_record(bytes);
@@ -189,7 +201,7 @@ void Channel::handle_records(std::size_t offset, std::size_t size) {
   }
 }
 
-void Channel::check_buffer_limit() const {
+void Channel::check_buffer_limit() {
   const std::size_t limit = context_.settings.buffer_limit;
   if (matcher_.get_buffered_size() > context_.peer_count * kMaxBufferedSize + limit) {
     const std::string cause = fmt::format(
@@ -197,7 +209,8 @@ void Channel::check_buffer_limit() const {
         "each of {} peers; post the receives earlier, or raise that limit",
         limit >> 20, kMaxBufferedSize >> 20, context_.peer_count);
     context_.settings.handle_failure(cause);
-    throw RunError(cause);
+    context_.settings.log_error(RunError(cause));
+    fail_channel();
   }
 }
 

@@ -34,7 +34,8 @@ class Channel {
   }
 
   // Takes a completion of libspray that concerns the peer. In this function and the next two, an
-  // exception is logged, and causes fail_channel.
+  // Error of libspray or a ProtocolError is logged, and causes fail_channel. After any other
+  // exception of any function, only revoke_regions and the destructor may be called.
   void handle_completion(const spray_completion& completion);
 
   void flush_writes();
@@ -121,8 +122,8 @@ class Channel {
   void handle_peer_status(PeerStatus status);
   void handle_records(std::size_t offset, std::size_t size);
   void handle_message(Record message);
-  // Throws RunError if the endpoint buffers more than EndpointSettings::buffer_limit allows.
-  void check_buffer_limit() const;
+  // Fails the channel if the endpoint buffers more than EndpointSettings::buffer_limit allows.
+  void check_buffer_limit();
   void release_ring_if_due();
   void fail_waiting_operations(spray_write_status status);
 
@@ -141,6 +142,7 @@ class Channel {
   bool has_lost_receive_ = false;
   bool has_peer_lost_transmit_ = false;
   bool has_failed_undirected_receive_ = false;
+  bool has_invalid_input_ = false;  // The peer's later notifications are ignored.
   bool is_failure_handled_ = false;
   bool has_failed_operations_ = false;  // The last step of a failure has run.
   WriteQueue writes_{context_, peer_};

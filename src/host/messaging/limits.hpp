@@ -39,6 +39,14 @@ constexpr std::size_t compute_buffered_size(std::size_t size) { return size + 20
 
 inline constexpr std::size_t kMaxInjectSize = compute_max_eager_size(kMinRingSize);
 
+// The largest write of a simulated cluster.
+inline constexpr std::size_t kMaxPayloadWriteSize = 1 << 30;
+
+// The size of the write that carries the notification, if `size` bytes go in parts of `part_size`.
+constexpr std::size_t compute_last_part_size(std::size_t size, std::size_t part_size) {
+  return size == 0 ? 0 : (size - 1) % part_size + 1;
+}
+
 // Outstanding transmits of an endpoint. Sends and receives that wait for a match have no limit: a
 // refused operation could be the one on which all the others depend. Each peer may have an equal
 // share of this count although the queue is full, so that one that does not poll blocks no other.

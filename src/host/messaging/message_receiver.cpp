@@ -80,10 +80,11 @@ void MessageReceiver::extend_buffer() {
   is_sender_blocked_ = false;
 }
 
-void MessageReceiver::handle_payload(std::uint32_t id) {
-  if (granted_receives_.empty() || granted_receives_.front().id != id) {
-    return;  // The receive has already failed. Without a receipt, so does the send.
-  }
+void MessageReceiver::handle_payload(std::uint32_t id, std::uint64_t size) {
+  check_protocol(!granted_receives_.empty() && granted_receives_.front().id == id &&
+                     size == compute_last_part_size(granted_receives_.front().destination.size(),
+                                                    kMaxPayloadWriteSize),
+                 "a payload whose id or size is not that of the oldest grant");
   pending_completions_[granted_receives_.front().sequence].is_ready = true;
   add_receipt(granted_receives_.front().sequence, /*is_probed=*/false);
   granted_receives_.pop_front();
@@ -139,8 +140,11 @@ void MessageReceiver::flush_grants() {
 }
 
 void MessageReceiver::revoke_regions() {
-  for (GrantedReceive& receive : granted_receives_) {
-    receive.region = {};
+  // An exception in flush_grants leaves a matched receive with a region.
+  for (auto* receives : {&matched_receives_, &granted_receives_}) {
+    for (GrantedReceive& receive : *receives) {
+      receive.region = {};
+    }
   }
 }
 

@@ -27,7 +27,8 @@ class MessageReceiver {
   void discard_message(std::uint64_t sequence, const Record& message,
                        const std::optional<Completion>& entry);
 
-  void handle_payload(std::uint32_t id);
+  // `size` is that of the payload's last write. Throws ProtocolError.
+  void handle_payload(std::uint32_t id, std::uint64_t size);
   void handle_remote_write(std::uint64_t size, std::uint32_t remote_data);
 
   // The peer's sends with kIsProbed need no receipt so far.

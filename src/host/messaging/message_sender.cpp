@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/error.hpp"
 #include "host/messaging/limits.hpp"
 
 namespace spray::messaging {
@@ -31,6 +30,26 @@ void MessageSender::flush_sends() {
   }
   for (const RecordHeader& grant : std::exchange(grants_, {})) {
     append_payload(grant);
+  }
+}
+
+void MessageSender::handle_grant(const RecordHeader& grant) {
+  if (has_failed_) {
+    return;
+  }
+  const auto send = announced_sends_.find(grant.id);
+  check_protocol(send != announced_sends_.end() && !send->second.is_granted,
+                 "a grant whose id is not that of an announced message");
+  check_protocol(grant.size <= send->second.operation.buffer.size(),
+                 "a grant whose size exceeds its message");
+  send->second.is_granted = true;
+  grants_.push_back(grant);
+}
+
+void MessageSender::handle_receipts(std::uint32_t count) {
+  if (!has_failed_) {
+    check_protocol(receipt_count_ + count <= last_receipt_number_, "more receipts than are due");
+    receipt_count_ += count;
   }
 }
 
@@ -99,9 +118,8 @@ bool MessageSender::append_announcement(const Operation& operation, RecordHeader
 
 void MessageSender::append_payload(const RecordHeader& grant) {
   const auto node = announced_sends_.extract(grant.id);
-  SPRAY_CHECK(!node.empty() && grant.size <= node.mapped().operation.buffer.size());
   --context_.announced_count;
-  auto& [operation, injected_bytes] = node.mapped();
+  auto& [operation, injected_bytes, is_granted] = node.mapped();
   std::size_t& write_count =
       unconfirmed_sends_.emplace_back(UnconfirmedSend{operation, ++last_receipt_number_})
           .write_count;

@@ -21,9 +21,10 @@ class MessageSender {
   // granted payloads.
   void flush_sends();
 
-  void handle_grant(const RecordHeader& grant) { grants_.push_back(grant); }
-  // After fail_sends, a receipt may be that of a send that has already failed.
-  void handle_receipts(std::uint32_t count) { receipt_count_ += has_failed_ ? 0 : count; }
+  // These three throw ProtocolError. After fail_sends, a grant or a receipt may be that of a send
+  // that has already failed, and is ignored.
+  void handle_grant(const RecordHeader& grant);
+  void handle_receipts(std::uint32_t count);
   void handle_buffer_credit(std::uint32_t size) { window_.handle_credit(size); }
   void handle_buffer_extension() { window_.handle_extension(); }
 
@@ -44,6 +45,7 @@ class MessageSender {
   struct AnnouncedSend {
     Operation operation;
     std::vector<std::byte> injected_bytes;
+    bool is_granted = false;
   };
 
   // The success of a payload's write is no confirmation: the peer's side of the channel may have

@@ -33,6 +33,40 @@ class EntryDiscarder {
 
 }  // namespace
 
+// An Error of libspray and an InputError are thrown only where the call has had no effect.
+template <typename Function>
+auto Messenger::run_or_terminate(Function function) {
+  check_termination();
+  const std::size_t transmit_entry_count = context_.transmit_completions.size();
+  const std::size_t receive_entry_count = context_.receive_completions.size();
+  try {
+    return function();
+  } catch (const Error&) {
+    throw;
+  } catch (const InputError&) {
+    throw;
+  } catch (const std::exception& error) {
+    // One of the new entries could be that of the operation whose post is failing.
+    context_.transmit_completions.resize(transmit_entry_count);
+    context_.receive_completions.resize(receive_entry_count);
+    if (endpoint_) {
+      endpoint_failure_ = std::current_exception();
+      context_.settings.handle_failure(is_resource_error(error)
+                                           ? "no memory is left for a message or an operation"
+                                           : error.what());
+      revoke_all_regions();
+      endpoint_.reset();
+    }
+    throw;
+  }
+}
+
+void Messenger::check_termination() const {
+  if (!endpoint_) {
+    std::rethrow_exception(endpoint_failure_);
+  }
+}
+
 Messenger::Messenger(const EndpointSettings& settings, CompletionList& transmit_completions,
                      CompletionList& receive_completions, ProgressThread& progress_thread)
     : endpoint_(std::in_place, settings.options),
@@ -67,6 +101,7 @@ void Messenger::revoke_all_regions() {
 }
 
 spray_write_status Messenger::finish_operations(const std::function<void()>& poll_other_endpoints) {
+  check_termination();
   context_.is_closing = true;
   matcher_ = {};
   linger_before_close(poll_other_endpoints);
@@ -89,24 +124,26 @@ void Messenger::linger_before_close(const std::function<void()>& poll_other_endp
     const EntryDiscarder transmit_discarder(context_.transmit_completions);
     const EntryDiscarder receive_discarder(context_.receive_completions);
     bool is_lingering = false;
-    for (auto& [peer, channel] : channels_) {
-      const std::size_t count = channel.get_unobserved_count();
-      if (count == 0) {
-        channel.revoke_regions();
-        continue;
+    run_or_terminate([&] {
+      for (auto& [peer, channel] : channels_) {
+        const std::size_t count = channel.get_unobserved_count();
+        if (count == 0) {
+          channel.revoke_regions();
+          continue;
+        }
+        is_lingering = true;
+        PeerWait& wait = waits.try_emplace(peer, PeerWait{count}).first->second;
+        if (count < wait.unobserved_count) {
+          wait = {count};
+        } else if (!channel.has_outstanding_writes()) {
+          wait.idle_time += poll_time;
+        }
+        if (wait.idle_time >= context_.settings.linger_timeout) {
+          channel.fail_channel(SPRAY_WRITE_TIMEOUT);
+          schedule_channel(channel);
+        }
       }
-      is_lingering = true;
-      PeerWait& wait = waits.try_emplace(peer, PeerWait{count}).first->second;
-      if (count < wait.unobserved_count) {
-        wait = {count};
-      } else if (!channel.has_outstanding_writes()) {
-        wait.idle_time += poll_time;
-      }
-      if (wait.idle_time >= context_.settings.linger_timeout) {
-        channel.fail_channel(SPRAY_WRITE_TIMEOUT);
-        schedule_channel(channel);
-      }
-    }
+    });
     if (!is_lingering) {
       return;
     }
@@ -116,33 +153,36 @@ void Messenger::linger_before_close(const std::function<void()>& poll_other_endp
 }
 
 void Messenger::abort_channels(std::chrono::nanoseconds timeout) noexcept try {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  std::vector<Channel*> uninformed_channels;
-  for (auto& [peer, channel] : channels_) {
-    if (channel.get_failure() == SPRAY_WRITE_OK && channel.get_contact_key() != 0) {
-      uninformed_channels.push_back(&channel);
+  run_or_terminate([&] {
+    const auto deadline = std::chrono::steady_clock::now() + timeout;
+    std::vector<Channel*> uninformed_channels;
+    for (auto& [peer, channel] : channels_) {
+      if (channel.get_failure() == SPRAY_WRITE_OK && channel.get_contact_key() != 0) {
+        uninformed_channels.push_back(&channel);
+      }
+      channel.fail_channel(SPRAY_WRITE_TIMEOUT);
+      schedule_channel(channel);
     }
-    channel.fail_channel(SPRAY_WRITE_TIMEOUT);
-    schedule_channel(channel);
-  }
-  flush_channels();
-  while (!uninformed_channels.empty() && std::chrono::steady_clock::now() < deadline) {
-    for (Channel* channel : uninformed_channels) {
-      channel->report_failure();
+    flush_channels();
+    while (!uninformed_channels.empty() && std::chrono::steady_clock::now() < deadline) {
+      for (Channel* channel : uninformed_channels) {
+        channel->report_failure();
+      }
+      make_progress(kWaitPeriod);
+      std::erase_if(uninformed_channels, std::not_fn(&Channel::needs_progress));
     }
-    make_progress(kWaitPeriod);
-    std::erase_if(uninformed_channels, std::not_fn(&Channel::needs_progress));
-  }
+  });
 } catch (const std::exception& error) {
   context_.settings.log_error(error);
 }
 
 Name Messenger::get_name() const {
+  check_termination();
   return Name::make_name(endpoint_->get_address(), contact_region_.get_key());
 }
 
 void Messenger::expose_region(spray_key key, std::span<std::byte> memory, RegionAccess access) {
-  if (access.is_writable) {
+  if (access.is_writable && endpoint_) {
     writable_regions_.emplace(key, endpoint_->register_memory(memory, key));
   }
   if (access.is_readable) {
@@ -150,14 +190,17 @@ void Messenger::expose_region(spray_key key, std::span<std::byte> memory, Region
   }
 }
 
-std::shared_ptr<ReadableRegion> Messenger::revoke_region(spray_key key) {
+void Messenger::revoke_region(spray_key key) {
   writable_regions_.erase(key);
   const auto node = context_.readable_regions.extract(key);
-  return node.empty() ? nullptr : std::move(node.mapped());
+  revoked_region_ = node.empty() ? nullptr : std::move(node.mapped());
 }
 
-void Messenger::finish_reads(const std::shared_ptr<ReadableRegion>& region,
-                             const std::function<void()>& poll_other_endpoints) {
+void Messenger::finish_reads(const std::function<void()>& poll_other_endpoints) {
+  const std::shared_ptr<ReadableRegion> region = std::move(revoked_region_);
+  if (!region) {
+    return;
+  }
   try {
     while (region.use_count() > 1) {
       make_progress(kWaitPeriod);
@@ -174,115 +217,128 @@ void Messenger::expect_peers(std::size_t count) {
 }
 
 void Messenger::remove_peer(const Name& name) {
-  // A peer that has only sent has a channel, but no entry in `peers_`.
-  if (peers_.contains(name) || peers_.size() < channels_.size()) {
-    connect_channel(name).remove_peer();
-    flush_channels();
-  }
+  run_or_terminate([&] {
+    // A peer that has only sent has a channel, but no entry in `peers_`.
+    if (peers_.contains(name) || peers_.size() < channels_.size()) {
+      connect_channel(name).remove_peer();
+      flush_channels();
+    }
+  });
 }
 
 bool Messenger::post_transmit(const Name& destination, const Operation& operation, RmaTarget target,
                               bool has_successor) {
-  if (endpoint_failure_) {
-    std::rethrow_exception(endpoint_failure_);
-  }
-  Channel& channel = open_channel(destination);
-  const bool is_accepted = channel.post_transmit(operation, target);
-  if (!is_accepted) {
-    stall_detector_.record_retry();
-  }
-  if (has_successor) {
-    progress_thread_.request_poll();
-  } else {
-    flush_channels();
-  }
-  return is_accepted;
+  return run_or_terminate([&] {
+    if (endpoint_failure_) {
+      std::rethrow_exception(endpoint_failure_);
+    }
+    Channel& channel = open_channel(destination);
+    const bool is_accepted = channel.post_transmit(operation, target);
+    if (!is_accepted) {
+      stall_detector_.record_retry();
+    }
+    if (has_successor) {
+      progress_thread_.request_poll();
+    } else {
+      flush_channels();
+    }
+    return is_accepted;
+  });
 }
 
 // A grant waits for the next transmit call or poll. In an exchange it then shares a write with the
 // announcement that follows, and the peer can send its own grant ahead of its payload.
 void Messenger::post_receive(const Operation& receive, const Name* source) {
-  const SourceFilter filter = make_filter(source);
-  if (const UnexpectedMessage* match = matcher_.find_message(receive, filter)) {
-    const UnexpectedMessage message = matcher_.take_message(*match);
-    get_channel(message.source).deliver_message(message, receive);
-    stall_detector_.reset_stall();
-  } else {
-    matcher_.add_receive(receive, filter);
-  }
-  progress_thread_.request_poll();
+  run_or_terminate([&] {
+    const SourceFilter filter = make_filter(source);
+    if (const UnexpectedMessage* match = matcher_.find_message(receive, filter)) {
+      const UnexpectedMessage message = matcher_.take_message(*match);
+      get_channel(message.source).deliver_message(message, receive);
+      stall_detector_.reset_stall();
+    } else {
+      matcher_.add_receive(receive, filter);
+    }
+    progress_thread_.request_poll();
+  });
 }
 
 void Messenger::peek_message(const Operation& receive, const Name* source, PeekAction action) {
-  const bool is_claimed = action == PeekAction::kClaim;
-  if (is_claimed && (receive.context == nullptr || claimed_messages_.contains(receive.context))) {
-    throw InputError("the context of a peek with a claim is null or has already claimed a message");
-  }
-  // A queue that has an entry makes no progress when it is read, and every peek adds one.
-  if (!endpoint_failure_) {
-    try {
-      make_progress();
-    } catch (const std::exception& error) {
-      context_.settings.log_error(error);
+  run_or_terminate([&] {
+    const bool is_claimed = action == PeekAction::kClaim;
+    if (is_claimed && (receive.context == nullptr || claimed_messages_.contains(receive.context))) {
+      throw InputError(
+          "the context of a peek with a claim is null or has already claimed a message");
     }
-  }
-  const SourceFilter filter = make_filter(source);
-  const UnexpectedMessage* match = matcher_.find_message(receive, filter);
-  if (match == nullptr) {
-    if (endpoint_failure_) {
-      std::rethrow_exception(endpoint_failure_);
+    // A queue that has an entry makes no progress when it is read, and every peek adds one.
+    if (!endpoint_failure_) {
+      try {
+        make_progress();
+      } catch (const Error& error) {
+        context_.settings.log_error(error);
+      }
     }
-    const spray_write_status failure =
-        filter ? channels_.at(*filter).get_failure() : take_undirected_failure();
-    context_.receive_completions.push_back(failure == SPRAY_WRITE_OK
-                                               ? make_entry(receive, CompletionError::kNoMessage)
-                                               : context_.end_operation(receive, failure));
-    if (filter) {
-      get_channel(*filter).record_empty_peek();
+    const SourceFilter filter = make_filter(source);
+    const UnexpectedMessage* match = matcher_.find_message(receive, filter);
+    if (match == nullptr) {
+      if (endpoint_failure_) {
+        std::rethrow_exception(endpoint_failure_);
+      }
+      const spray_write_status failure =
+          filter ? channels_.at(*filter).get_failure() : take_undirected_failure();
+      context_.receive_completions.push_back(failure == SPRAY_WRITE_OK
+                                                 ? make_entry(receive, CompletionError::kNoMessage)
+                                                 : context_.end_operation(receive, failure));
+      if (filter) {
+        get_channel(*filter).record_empty_peek();
+      }
+      stall_detector_.record_retry();
+      return;
     }
-    stall_detector_.record_retry();
-    return;
-  }
-  const Completion entry = make_peek_entry(receive, match->header);
-  if (action == PeekAction::kDiscard) {
-    const UnexpectedMessage message = matcher_.take_message(*match);
-    get_channel(message.source).discard_message(message, entry);
-    stall_detector_.reset_stall();
-    flush_channels();
-    return;
-  }
-  context_.receive_completions.push_back(entry);
-  if (is_claimed) {
-    claimed_messages_.emplace(receive.context, matcher_.take_message(*match));
-  }
+    const Completion entry = make_peek_entry(receive, match->header);
+    if (action == PeekAction::kDiscard) {
+      const UnexpectedMessage message = matcher_.take_message(*match);
+      get_channel(message.source).discard_message(message, entry);
+      stall_detector_.reset_stall();
+      flush_channels();
+      return;
+    }
+    context_.receive_completions.push_back(entry);
+    if (is_claimed) {
+      claimed_messages_.emplace(receive.context, matcher_.take_message(*match));
+    }
+  });
 }
 
 void Messenger::receive_claimed_message(const Operation& receive, bool is_discarded) {
-  const auto claim = claimed_messages_.extract(receive.context);
-  if (claim.empty()) {
-    throw InputError("the receive's context has claimed no message in a peek");
-  }
-  const UnexpectedMessage& message = claim.mapped();
-  Channel& channel = get_channel(message.source);
-  if (!is_discarded) {
-    channel.deliver_message(message, receive);
-  } else if (receive.reports_success) {
-    channel.discard_message(message, make_peek_entry(receive, message.header));
-  } else {
-    channel.discard_message(message, std::nullopt);
-  }
-  stall_detector_.reset_stall();
-  flush_channels();
+  run_or_terminate([&] {
+    const auto claim = claimed_messages_.extract(receive.context);
+    if (claim.empty()) {
+      throw InputError("the receive's context has claimed no message in a peek");
+    }
+    const UnexpectedMessage& message = claim.mapped();
+    Channel& channel = get_channel(message.source);
+    if (!is_discarded) {
+      channel.deliver_message(message, receive);
+    } else if (receive.reports_success) {
+      channel.discard_message(message, make_peek_entry(receive, message.header));
+    } else {
+      channel.discard_message(message, std::nullopt);
+    }
+    stall_detector_.reset_stall();
+    flush_channels();
+  });
 }
 
 bool Messenger::cancel_receive(void* context) {
-  // An operation without a context cannot be canceled.
-  const auto receive =
-      context == nullptr ? std::nullopt : matcher_.take_receive_by_context(context);
-  if (receive) {
-    context_.receive_completions.push_back(make_entry(*receive, CompletionError::kCanceled));
-  }
-  return receive.has_value();
+  return run_or_terminate([&] {
+    // An operation without a context cannot be canceled.
+    const auto receive =
+        context == nullptr ? std::nullopt : matcher_.take_receive_by_context(context);
+    if (receive) {
+      context_.receive_completions.push_back(make_entry(*receive, CompletionError::kCanceled));
+    }
+    return receive.has_value();
+  });
 }
 
 void Messenger::schedule_channel(Channel& channel) {
@@ -382,10 +438,11 @@ void Messenger::flush_channels() {
       context_.receive_completions.push_back(context_.end_operation(receive, failure));
     }
   }
-  if (std::exchange(context_.needs_acknowledgement, false)) {
-    // Sends the ACKs that no grant or credit has carried, before the application sees a message.
-    // The next poll repeats an error.
-    spray_post_writes(endpoint_->get_handle(), nullptr, 0);
+  // Sends the ACKs that no grant or credit has carried, before the application sees a message.
+  if (std::exchange(context_.needs_acknowledgement, false) &&
+      spray_post_writes(endpoint_->get_handle(), nullptr, 0) != SPRAY_SUCCESS) {
+    drain_completions();  // It ends with that error, which fails every channel.
+    flush_channels();
   }
   if (needs_progress()) {
     progress_thread_.request_poll();
@@ -459,24 +516,26 @@ void Messenger::extend_buffers_if_stalled(std::chrono::steady_clock::time_point 
 }
 
 bool Messenger::make_progress(std::chrono::nanoseconds timeout) {
-  flush_channels();
-  const bool has_completion = handle_completions(timeout) != 0;
-  flush_channels();
-  if (endpoint_failure_) {
-    std::rethrow_exception(endpoint_failure_);
-  }
-  const auto now = std::chrono::steady_clock::now();
-  extend_buffers_if_stalled(now);
-  if (now >= next_liveness_check_) {
-    next_liveness_check_ = now + kLivenessPeriod;
-    for (auto& [peer, channel] : channels_) {
-      if (channel.check_liveness()) {
-        schedule_channel(channel);
-      }
-    }
+  return run_or_terminate([&] {
     flush_channels();
-  }
-  return has_completion;
+    const bool has_completion = handle_completions(timeout) != 0;
+    flush_channels();
+    if (endpoint_failure_) {
+      std::rethrow_exception(endpoint_failure_);
+    }
+    const auto now = std::chrono::steady_clock::now();
+    extend_buffers_if_stalled(now);
+    if (now >= next_liveness_check_) {
+      next_liveness_check_ = now + kLivenessPeriod;
+      for (auto& [peer, channel] : channels_) {
+        if (channel.check_liveness()) {
+          schedule_channel(channel);
+        }
+      }
+      flush_channels();
+    }
+    return has_completion;
+  });
 }
 
 }  // namespace spray::messaging

@@ -23,6 +23,11 @@ enum class PeekAction : std::uint8_t { kKeep, kClaim, kDiscard };
 
 // One libspray endpoint and its channels. Not thread-safe. post_transmit returns false if the
 // application must retry.
+//
+// A call that throws Error or InputError has had no effect. Any other exception, such as
+// std::bad_alloc, terminates the messenger: it closes the endpoint, so that nothing more is
+// acknowledged, matched or sent and no buffer is used. The outstanding operations get no entries,
+// and every later post and poll throws that exception.
 class Messenger {
  public:
   // Both lists and `progress_thread` must outlive the messenger.
@@ -50,11 +55,10 @@ class Messenger {
   [[nodiscard]] const EndpointSettings& get_settings() const { return context_.settings; }
 
   void expose_region(spray_key key, std::span<std::byte> memory, RegionAccess access);
-  // Refuses further writes and reads. Returns the region for finish_reads if it is readable.
-  [[nodiscard]] std::shared_ptr<ReadableRegion> revoke_region(spray_key key);
-  // Waits until the replies to the accepted reads of `region` have been copied.
-  void finish_reads(const std::shared_ptr<ReadableRegion>& region,
-                    const std::function<void()>& poll_other_endpoints);
+  // Refuses further writes and reads. finish_reads must follow. Neither function throws.
+  void revoke_region(spray_key key);
+  // Waits until the replies to the accepted reads of that region have been copied.
+  void finish_reads(const std::function<void()>& poll_other_endpoints);
 
   // Later rings get the share of memory that `count` peers leave each.
   void expect_peers(std::size_t count);
@@ -91,6 +95,11 @@ class Messenger {
     std::size_t operator()(const Name& name) const { return name.get_contact_key(); }
   };
 
+  // Every change of the channels and the matcher goes through this.
+  template <typename Function>
+  auto run_or_terminate(Function function);
+  void check_termination() const;
+
   spray_peer connect_peer(const Name& name);
 
   // These also schedule the channel for flush_channels.
@@ -115,10 +124,11 @@ class Messenger {
   void linger_before_close(const std::function<void()>& poll_other_endpoints);
   void revoke_all_regions();
 
-  std::optional<Endpoint> endpoint_;
+  std::optional<Endpoint> endpoint_;  // Absent after the termination, and after the close.
   ChannelContext context_;
   Region contact_region_;
   std::unordered_map<spray_key, Region> writable_regions_;
+  std::shared_ptr<ReadableRegion> revoked_region_;  // Until finish_reads.
   Matcher matcher_;
   std::unordered_map<void*, UnexpectedMessage> claimed_messages_;
   std::unordered_map<spray_peer, Channel> channels_;

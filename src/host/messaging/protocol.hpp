@@ -3,10 +3,25 @@
 #include <spray/spray.h>
 
 #include <cstdint>
+#include <stdexcept>
+#include <string>
 #include <type_traits>
 
 // The records and notifications of the message protocol, which README.md describes.
 namespace spray::messaging {
+
+// A peer has sent what the protocol does not allow. It is thrown before that changes any state.
+class ProtocolError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// `description` completes "a peer has sent".
+inline void check_protocol(bool condition, const char* description) {
+  if (!condition) {
+    throw ProtocolError(std::string("a peer has sent ") + description);
+  }
+}
 
 enum class RecordKind : std::uint16_t {
   kEagerMessage,  // `size` bytes of payload follow the header.

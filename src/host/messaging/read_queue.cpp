@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/error.hpp"
+#include "host/messaging/limits.hpp"
 
 namespace spray::messaging {
 namespace {
@@ -26,14 +26,17 @@ void ReadQueue::post_read(const Operation& operation, RmaTarget target) {
 }
 
 void ReadQueue::handle_status(std::uint32_t status) {
-  SPRAY_CHECK(status <= SPRAY_WRITE_OUT_OF_BOUNDS);
+  check_protocol(status == SPRAY_WRITE_INVALID_KEY || status == SPRAY_WRITE_OUT_OF_BOUNDS,
+                 "an unknown status of a read");
   next_status_ = static_cast<spray_write_status>(status);
 }
 
-void ReadQueue::handle_reply(std::uint32_t id) {
-  if (reads_.empty() || reads_.front().id != id) {
-    return;  // The read has already failed.
-  }
+void ReadQueue::handle_reply(std::uint32_t id, std::uint64_t size) {
+  check_protocol(!reads_.empty() && reads_.front().id == id &&
+                     (next_status_ != SPRAY_WRITE_OK ||
+                      size == compute_last_part_size(reads_.front().operation.buffer.size(),
+                                                     kMaxReplyPartSize)),
+                 "a reply whose id or size is not that of the oldest read");
   writes_.finish_transmit(reads_.front().operation, std::exchange(next_status_, SPRAY_WRITE_OK));
   reads_.pop_front();
 }

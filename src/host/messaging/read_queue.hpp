@@ -13,8 +13,9 @@ class ReadQueue {
       : context_(context), writes_(writes), ring_(ring) {}
 
   void post_read(const Operation& operation, RmaTarget target);
+  // These two throw ProtocolError. `size` is that of the reply's last write.
   void handle_status(std::uint32_t status);
-  void handle_reply(std::uint32_t id);
+  void handle_reply(std::uint32_t id, std::uint64_t size);
   // Fails the peer's further replies. Those that are placed can still be handled.
   void revoke_regions();
   // Ends the reads, and drops the replies that have not been copied.

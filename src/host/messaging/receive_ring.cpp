@@ -6,18 +6,20 @@
 #include <cstring>
 #include <utility>
 
-#include "base/error.hpp"
 #include "host/messaging/limits.hpp"
 
 namespace spray::messaging {
 
 Record take_record(std::span<const std::byte>& bytes) {
   RecordHeader header;
-  SPRAY_CHECK(bytes.size() >= sizeof(header));
+  check_protocol(bytes.size() >= sizeof(header), "an incomplete record header");
   std::memcpy(&header, bytes.data(), sizeof(header));
+  check_protocol(header.kind <= RecordKind::kReadRequest, "a record of an unknown kind");
+  check_protocol(header.flags < 2 * RecordHeader::kIsUnreported, "a record with an unknown flag");
+  check_protocol(header.id <= kNotificationValueMask, "a record whose id exceeds 28 bits");
   bytes = bytes.subspan(sizeof(header));
   const std::size_t payload_size = header.kind == RecordKind::kEagerMessage ? header.size : 0;
-  SPRAY_CHECK(bytes.size() >= payload_size);
+  check_protocol(bytes.size() >= payload_size, "a record whose size exceeds its write");
   return {header, std::exchange(bytes, bytes.subspan(payload_size)).first(payload_size)};
 }
 
@@ -33,7 +35,8 @@ ReceiveRing::ReceiveRing(ChannelContext& context, WriteQueue& writes)
 }
 
 std::span<const std::byte> ReceiveRing::consume_bytes(std::size_t offset, std::size_t size) {
-  SPRAY_CHECK(offset + size <= size_);
+  check_protocol((offset == offset_ || offset == 0) && offset + size <= size_,
+                 "records at an offset of the ring that does not follow the previous ones");
   unreported_size_ += size + (offset == offset_ ? 0 : size_ - offset_);
   offset_ = offset + size;
   stream_offset_ += static_cast<std::uint32_t>(size);

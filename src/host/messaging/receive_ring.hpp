@@ -11,7 +11,7 @@ struct Record {
   std::span<const std::byte> payload;
 };
 
-// Removes the first record from `bytes`. Throws if it is incomplete.
+// Removes the first record from `bytes`. Throws ProtocolError if it is incomplete or invalid.
 Record take_record(std::span<const std::byte>& bytes);
 
 // The region into which one peer writes records. Each record is consumed when its notification is

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "host/messaging/limits.hpp"
+
 namespace spray::messaging {
 namespace {
 
@@ -57,7 +59,14 @@ void RingWriter::flush_requests() {
   }
 }
 
+void RingWriter::handle_size(std::uint32_t size) {
+  check_protocol(size >= kMinRingSize && size <= kMaxRingSize, "a ring size outside its bounds");
+  offered_size_ = size;
+}
+
 void RingWriter::handle_key(spray_key key) {
+  check_protocol(offered_size_ != 0 && ring_size_ == 0,
+                 "a ring key without a size, or a second one");
   stream_offset_ = key_ = key;
   ring_size_ = free_size_ = offered_size_;
   writes_.set_ring_key(key);

@@ -21,7 +21,8 @@ class RingWriter {
   void flush_requests();
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
 
-  void handle_size(std::uint32_t size) { offered_size_ = size; }
+  // These two throw ProtocolError.
+  void handle_size(std::uint32_t size);
   void handle_key(spray_key key);
   // A credit for a released ring precedes the next ring's key, which resets the count.
   void handle_credit(std::uint32_t size) { free_size_ += size; }

@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "host/messaging/limits.hpp"
+
 namespace spray::messaging {
 namespace {
-
-// The largest write of a simulated cluster.
-constexpr std::size_t kMaxPayloadWriteSize = 1 << 30;
 
 std::uint32_t encode_notification(Notification notification) {
   return static_cast<std::uint32_t>(notification.kind) << kNotificationValueBitCount |

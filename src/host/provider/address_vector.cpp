@@ -140,6 +140,10 @@ int AddressVector::add_names(std::span<const Name> names, fi_addr_t* addresses, 
     return -FI_EBADFLAGS;
   }
   const auto lock = domain_->lock_objects();
+  // An allocation must not fail after some of the names.
+  if (names_.capacity() < names_.size() + names.size()) {
+    names_.reserve(names_.size() + std::max(names_.size(), names.size()));
+  }
   int inserted_count = 0;
   for (std::size_t index = 0; index < names.size(); ++index) {
     const bool is_valid = names[index].is_valid();

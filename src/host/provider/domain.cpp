@@ -127,14 +127,11 @@ spray_key Domain::add_region(std::span<std::byte> memory, messaging::RegionAcces
 
 void Domain::remove_region(spray_key key) {
   // No endpoint may accept a further read while another waits for its accepted ones.
-  std::vector<std::pair<Messenger*, std::shared_ptr<messaging::ReadableRegion>>> readable_regions;
   for (const EnabledEndpoint& endpoint : endpoints_) {
-    if (auto region = endpoint.messenger->revoke_region(key)) {
-      readable_regions.emplace_back(endpoint.messenger, std::move(region));
-    }
+    endpoint.messenger->revoke_region(key);
   }
-  for (const auto& [messenger, region] : readable_regions) {
-    messenger->finish_reads(region, [this] { make_progress(); });
+  for (const EnabledEndpoint& endpoint : endpoints_) {
+    endpoint.messenger->finish_reads([this] { make_progress(); });
   }
   regions_.erase(key);
 }

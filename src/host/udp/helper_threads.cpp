@@ -1,7 +1,6 @@
 #include "host/udp/helper_threads.hpp"
 
-#include <exception>
-#include <system_error>
+#include <utility>
 
 #include "host/backend/library_thread.hpp"
 #include "host/udp/spin_policy.hpp"
@@ -23,15 +22,28 @@ HelperThreads::~HelperThreads() {
   }
 }
 
+void HelperThreads::run_unless_failed(auto function) {
+  try {
+    if (!has_failed_) {
+      function();
+    }
+  } catch (...) {
+    if (!has_failed_.exchange(true)) {
+      failure_ = std::current_exception();
+    }
+  }
+}
+
 void HelperThreads::run_tasks(std::uint32_t task_count, const Task& task, const SideTask& side_task,
                               std::size_t max_helper_count) {
   try {
+    helpers_.reserve(thread_count_ - 1);  // A failed growth would destroy a running thread.
     while (helpers_.size() + 1 < thread_count_ && helpers_.size() < max_helper_count) {
       helpers_.push_back(backend::start_library_thread(
           "spray-helper", [this, index = helpers_.size() + 1] { run_helper(index); }));
     }
-  } catch (const std::system_error&) {
-    thread_count_ = helpers_.size() + 1;  // The process has reached its limit of threads.
+  } catch (const std::exception&) {
+    thread_count_ = helpers_.size() + 1;  // The process has reached its limit of threads or memory.
   }
   task_ = &task;
   task_count_ = task_count;
@@ -42,23 +54,18 @@ void HelperThreads::run_tasks(std::uint32_t task_count, const Task& task, const 
     unclaimed_count_.notify_one();
   }
   // The helpers use `task` until the last has finished, so an exception must wait.
-  std::exception_ptr failure;
   while (unfinished_count_ != 0) {
     bool has_worked = run_unclaimed_task();
-    if (side_task && !helpers_.empty() && !failure && unfinished_count_ != 0) {
-      try {
-        has_worked |= side_task();
-      } catch (const std::exception&) {
-        failure = std::current_exception();
-      }
+    if (side_task && !helpers_.empty() && unfinished_count_ != 0) {
+      run_unless_failed([&] { has_worked |= side_task(); });
     }
     if (!has_worked) {
       std::this_thread::yield();
     }
   }
   task_ = nullptr;
-  if (failure) {
-    std::rethrow_exception(failure);
+  if (has_failed_.exchange(false)) {
+    std::rethrow_exception(std::exchange(failure_, nullptr));
   }
 }
 
@@ -85,7 +92,7 @@ void HelperThreads::run_helper(std::size_t index) {
 bool HelperThreads::run_unclaimed_task() {
   for (int count = unclaimed_count_; count > 0;) {
     if (unclaimed_count_.compare_exchange_weak(count, count - 1)) {
-      (*task_)(task_count_ - count);
+      run_unless_failed([&] { (*task_)(task_count_ - count); });
       --unfinished_count_;
       return true;
     }

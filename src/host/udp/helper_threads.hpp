@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <exception>
 #include <functional>
 #include <thread>
 #include <vector>
@@ -29,9 +30,9 @@ class HelperThreads {
   // In a task: 0 for the caller, and from 1 for the helpers.
   [[nodiscard]] static std::uint32_t get_thread_index();
 
-  // Returns when `task`, which must not throw, has run for every index below `task_count`. If there
-  // are helpers, the caller runs `side_task` after each of its tasks, and while it waits for
-  // theirs.
+  // Returns when `task` has run for every index below `task_count`. If there are helpers, the
+  // caller runs `side_task` after each of its tasks, and while it waits for theirs. After an
+  // exception on any thread neither starts again, and the call throws it once all have ended.
   // It wakes helpers only until `max_helper_count` are awake.
   void run_tasks(std::uint32_t task_count, const Task& task, const SideTask& side_task = {},
                  std::size_t max_helper_count = SIZE_MAX);
@@ -40,6 +41,8 @@ class HelperThreads {
   void run_helper(std::size_t index);
   // Returns false if there is none.
   bool run_unclaimed_task();
+  // Calls `function` unless a task has failed, and keeps the first exception.
+  void run_unless_failed(auto function);
 
   std::size_t thread_count_;
   const Task* task_ = nullptr;
@@ -47,6 +50,9 @@ class HelperThreads {
   std::atomic<int> unclaimed_count_ = 0;  // Negative once the helpers must stop.
   std::atomic<int> unfinished_count_ = 0;
   std::atomic<std::size_t> sleeping_count_ = 0;
+  std::atomic<bool> has_failed_ = false;
+  std::exception_ptr
+      failure_;  // Belongs to the thread that sets `has_failed_`, until its task ends.
   std::vector<std::thread> helpers_;
 };
 

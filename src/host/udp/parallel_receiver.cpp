@@ -60,9 +60,6 @@ void ParallelReceiver::receive_planes(PlaneMask planes, const Handler& handle_da
               handle_datagrams);
         },
         {}, plane_count - 1);
-    if (failure_) {
-      std::rethrow_exception(std::exchange(failure_, nullptr));
-    }
   } else {
     visit_planes(planes, [&](std::uint32_t plane) {
       do {
@@ -91,28 +88,24 @@ void ParallelReceiver::record_round_time(WallTime start_time, bool is_parallel) 
   }
 }
 
-void ParallelReceiver::receive_plane(std::uint32_t plane, const Handler& handle_datagrams) try {
+void ParallelReceiver::receive_plane(std::uint32_t plane, const Handler& handle_datagrams) {
   const std::uint32_t thread_index = HelperThreads::get_thread_index();
   Lane& lane = lanes_[thread_index];
   do {
     const std::span datagrams = receiver_.receive_batch(plane, thread_index);
     decode_packets(datagrams, lane);
     auto lock = lock_without_sleep(handler_mutex_);
-    handler_lane_ = &lane;
-    try {
-      handle_datagrams(datagrams);
-    } catch (const std::exception&) {
-      failure_ = std::current_exception();
+    if (handler_lane_ != nullptr) {
+      return;  // The handler has thrown on another thread, and its state is inconsistent.
     }
+    handler_lane_ = &lane;
+    handle_datagrams(datagrams);
     handler_lane_ = nullptr;
     ++copying_thread_count_;
     lock.unlock();
     lane.copy_payloads();
     --copying_thread_count_;
   } while (receiver_.needs_batch(plane));
-} catch (const std::bad_alloc&) {
-  const auto lock = lock_without_sleep(handler_mutex_);
-  failure_ = std::current_exception();
 }
 
 void ParallelReceiver::decode_packets(std::span<ReceivedDatagram> datagrams, Lane& lane) const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <exception>
 #include <functional>
 #include <mutex>
 #include <span>
@@ -22,7 +21,8 @@ class ParallelReceiver {
   ParallelReceiver(BatchReceiver& receiver, HelperThreads& threads, std::uint32_t mtu)
       : receiver_(receiver), threads_(threads), mtu_(mtu), lanes_(threads.get_thread_count()) {}
 
-  // Follows BatchReceiver::poll_planes. Every payload is placed when it returns.
+  // Follows BatchReceiver::poll_planes. Every payload is placed when it returns. After an exception
+  // no thread calls the handler again, and this object can only be destroyed.
   void receive_planes(PlaneMask planes, const Handler& handle_datagrams);
 
   // The application has a new receive completion, of a write of `size` bytes.
@@ -64,9 +64,8 @@ class ParallelReceiver {
   ByteTime serial_byte_time_{0};      // Of the fastest recent round on one thread.
   WallTime contention_end_ = WallTime::min();
 
-  std::mutex handler_mutex_;  // Guards the next two, in a parallel round.
-  Lane* handler_lane_ = nullptr;
-  std::exception_ptr failure_;
+  std::mutex handler_mutex_;      // Guards `handler_lane_`, in a parallel round.
+  Lane* handler_lane_ = nullptr;  // It stays set if the handler throws.
   std::atomic<int> copying_thread_count_ = 0;
 };
 

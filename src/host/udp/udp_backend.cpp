@@ -81,22 +81,26 @@ class UdpBackend final : public backend::Backend {
 
   bool register_region(spray_key key, std::span<std::byte> memory) override {
     const auto lock = lock_driver();
-    return driver_.register_region(key, memory);
+    return run_driver([&] { return driver_.register_region(key, memory); });
   }
 
   bool revoke_region(spray_key key) override {
     const auto lock = lock_driver();
-    return driver_.revoke_region(key);
+    try {
+      return run_driver([&] { return driver_.revoke_region(key); });
+    } catch (const std::exception&) {
+      return true;  // A failed driver changes no byte of any region.
+    }
   }
 
   spray_peer connect_peer(const spray_address& address) override {
     const auto lock = lock_driver();
-    return driver_.connect_peer(address);
+    return run_driver([&] { return driver_.connect_peer(address); });
   }
 
   void reset_peer(spray_peer peer) override {
     const auto lock = lock_driver();
-    driver_.reset_peer(peer);
+    run_driver([&] { driver_.reset_peer(peer); });
   }
 
   void plan_drain(const transport::DrainedComponent& component, Picoseconds delay,
@@ -105,7 +109,7 @@ class UdpBackend final : public backend::Backend {
       throw InputError("on UDP a drain needs SPRAY_ANY as its leaf, its spine and its nic");
     }
     const auto lock = lock_driver();
-    driver_.plan_drain(component, delay, duration);
+    run_driver([&] { driver_.plan_drain(component, delay, duration); });
   }
 
   void post_writes(std::span<const spray_write> writes) override {
@@ -119,9 +123,9 @@ class UdpBackend final : public backend::Backend {
       polling.emplace(polling_end_);
     }
     const auto lock = lock_driver();
-    check_failure();
     spin_policy_.record_activity(now);
-    const bool is_held = driver_.post_writes(writes, now < last_call_time + kMaxCallGap);
+    const bool is_held =
+        run_driver([&] { return driver_.post_writes(writes, now < last_call_time + kMaxCallGap); });
     last_call_time_.store(is_held ? now : Clock::now(), std::memory_order_relaxed);
     max_standby_end_.store(driver_.get_round_time() + kMaxProgressGap, std::memory_order_relaxed);
     if (is_held && now > last_hold_time_.load(std::memory_order_relaxed) + kHoldMemory / 2) {
@@ -139,7 +143,9 @@ class UdpBackend final : public backend::Backend {
       check_failure();
       WallTime now = driver_.has_completion() ? Clock::now() : WallTime::min();
       const bool has_backlog = driver_.has_completion() && !driver_.has_overdue_post(now);
-      const bool is_active = has_backlog || driver_.make_progress(defers_acknowledgements_);
+      const bool is_active = has_backlog || run_driver([this] {
+                               return driver_.make_progress(defers_acknowledgements_);
+                             });
       const std::size_t count = driver_.take_completions(completions);
       const WallTime start_time = std::max(now, driver_.get_wall_time());
       now = is_active && !has_backlog ? Clock::now() : start_time;
@@ -165,7 +171,7 @@ class UdpBackend final : public backend::Backend {
         polling_end_.store(WallTime::min(), std::memory_order_relaxed);
         wake_thread();
         completion_event_.wait_until(lock, deadline,
-                                     [this] { return driver_.has_completion() || failure_; });
+                                     [this] { return failure_ || driver_.has_completion(); });
       }
     }
   }
@@ -210,6 +216,27 @@ class UdpBackend final : public backend::Backend {
     }
   }
 
+  // Every call that can change the driver goes through this, with the lock. An InputError precedes
+  // any change. Any other exception can leave the driver between two steps, such as the record of a
+  // packet and its placement, so the driver never runs again: it sends and acknowledges nothing.
+  template <typename Function>
+  std::invoke_result_t<Function> run_driver(Function function) {
+    check_failure();
+    try {
+      return function();
+    } catch (const InputError&) {
+      throw;
+    } catch (...) {
+      record_failure();
+      throw;
+    }
+  }
+
+  void record_failure() {
+    failure_ = std::current_exception();
+    completion_event_.notify_all();
+  }
+
   void wake_thread() const { eventfd_write(wake_event_.get_value(), 1); }
 
   // Wakes the threads that sleep on a state that the driver has left.
@@ -244,14 +271,16 @@ class UdpBackend final : public backend::Backend {
       while (!is_stopping_) {
         run_thread_step();
       }
-      driver_.begin_close();
-      while (const std::optional<WallTime> deadline = driver_.continue_close()) {
-        sleep_until(*deadline, true);
-      }
+      const auto lock = lock_driver();
+      run_driver([this] {
+        driver_.begin_close();
+        while (const std::optional<WallTime> deadline = driver_.continue_close()) {
+          sleep_until(*deadline, true);
+        }
+      });
     } catch (const std::exception&) {
       const auto lock = lock_driver();
-      failure_ = std::current_exception();
-      completion_event_.notify_all();
+      record_failure();
     }
   }
 
@@ -265,7 +294,7 @@ class UdpBackend final : public backend::Backend {
     }
     auto lock = lock_driver();
     thread_deadline_ = WallTime::min();
-    const bool has_progressed = driver_.make_progress();
+    const bool has_progressed = run_driver([this] { return driver_.make_progress(); });
     notify_sleepers();
     if (has_progressed) {
       spin_policy_.record_activity(now);

@@ -103,7 +103,7 @@ TEST_F(ProviderProtocolTest, ConfirmsRendezvousOnlyAfterItsPayloadIsPolled) {
   receiver.flush_receipts();
   EXPECT_EQ(receipts.get_unobserved_count(), 0);
 
-  receiver.handle_payload(1);
+  receiver.handle_payload(1, destination.size());
   receiver.flush_receipts();
   EXPECT_EQ(receipts.get_unobserved_count(), 1);
 }
@@ -235,7 +235,7 @@ TEST_F(ProviderReceiptTest, CompletesReceivesInOrderAfterReceiptIsAcknowledged) 
 
 TEST_F(ProviderReceiptTest, CompletesRendezvousAfterReceiptIsAcknowledged) {
   receive_message({.kind = RecordKind::kAnnouncement, .id = 1});
-  receiver_.handle_payload(1);
+  receiver_.handle_payload(1, 0);
   receiver_.flush_receipts();
   EXPECT_TRUE(completions_.empty());
 

@@ -29,6 +29,24 @@ TEST(HelperThreadsTest, RunsTasksConcurrently) {
   EXPECT_TRUE(started_tasks.try_wait());
 }
 
+TEST(HelperThreadsTest, ThrowsTheExceptionOfAnyThreadAfterAllTasks) {
+  const Deadline deadline;
+  udp::HelperThreads threads(3);
+  for (std::uint32_t failing_thread = 0; failing_thread < 3; ++failing_thread) {
+    std::latch started_tasks(3);
+    std::atomic<int> ended_count = 0;
+    const auto task = [&](std::uint32_t /*index*/) {
+      started_tasks.arrive_and_wait();
+      if (udp::HelperThreads::get_thread_index() == failing_thread) {
+        throw std::bad_alloc();
+      }
+      ++ended_count;
+    };
+    EXPECT_THROW(threads.run_tasks(3, task), std::bad_alloc);
+    EXPECT_EQ(ended_count, 2);
+  }
+}
+
 TEST(HelperThreadsTest, LargeWriteIsIntactWithAnyThreadCount) {
   const std::vector source = generate_bytes(8 << 20, 1);
   for (const char* thread_count : {"1", "3", "8"}) {
