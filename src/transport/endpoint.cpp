@@ -208,14 +208,16 @@ std::optional<RouteObservation> Endpoint::poll_route_observation() {
   return poll_queue(nic_.route_observations);
 }
 
-void Endpoint::reset() {
+void Endpoint::reset(bool keeps_drains) {
   Endpoint restarted(*nic_.profile, nic_.id);
   restarted.sender_ = Sender(*nic_.profile, sender_.get_unused_incarnation());
   restarted.set_boot_count(get_boot_count() + 1);
   restarted.nic_.up_planes = nic_.up_planes;
   restarted.nic_.counters = nic_.counters;
   restarted.nic_.ports = nic_.ports;
-  restarted.health_.take_drains(health_);
+  if (keeps_drains) {
+    restarted.health_.take_drains(health_);
+  }
   *this = std::move(restarted);
   update_deadline();
 }

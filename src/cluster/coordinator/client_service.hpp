@@ -18,6 +18,8 @@ class ClientService {
 
   // `owners` holds the channels of the plan's owners, by rank. They have been sent the plan.
   virtual void start_epoch(const Plan& plan, std::vector<ChannelPointer> owners) = 0;
+  // The last epoch has lost an owner. The next one can wait for workers.
+  virtual void end_epoch() = 0;
   virtual void handle_report(std::uint64_t epoch, ClientReport report) = 0;
 
   // Lines for `spray status`.

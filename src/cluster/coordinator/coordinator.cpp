@@ -146,7 +146,11 @@ class Coordinator {
   void serve_clients() {
     driver_->enable_clients();
     options_.announce_address(address_);
+    bool was_running = false;
     for (std::uint64_t epoch = 0; !is_interrupted_; process_event()) {
+      if (std::exchange(was_running, driver_->is_running()) && !driver_->is_running()) {
+        network_.post_task([this] { client_service_->end_epoch(); });
+      }
       const Plan& plan = driver_->get_plan();
       if (std::exchange(epoch, plan.epoch) == plan.epoch) {
         continue;

@@ -16,6 +16,7 @@
 #include "cluster/serve/nic_allocator.hpp"
 #include "cluster/serve/output_queue.hpp"
 #include "cluster/serve/outstanding_writes.hpp"
+#include "cluster/serve/planned_drains.hpp"
 #include "cluster/serve/staging_owner.hpp"
 #include "host/attach/protocol.hpp"
 #include "net/channel/authentication.hpp"
@@ -48,6 +49,7 @@ struct Client {
   bool is_disconnected = false;         // It leaves at the end of `confirmation_channel`.
   bool has_crashed = false;
   std::map<transport::MemoryKey, std::uint64_t> region_sizes;
+  PlannedDrains drains;
   std::uint64_t request_number = attach::kAttachRequestNumber;
   std::uint64_t answered_request_number = 0;
   std::uint32_t restart_count = 0;
@@ -86,6 +88,7 @@ class Gateway final : public cluster::ClientService {
       reply.address = {cluster_id_, client.id, client.nic,
                        topology_.get_location(client.nic).plane_mask};
       reply.liveness = liveness_;
+      reply.peer_window_size = peer_window_size_;
       reply.staging = staging_.add_client(client.id);
     } catch (const std::runtime_error& error) {
       reply.error = error.what();
@@ -110,18 +113,7 @@ class Gateway final : public cluster::ClientService {
         static_cast<std::uint64_t>(std::ranges::count_if(clients_, [](const auto& entry) {
           return entry.second.channel || entry.second.has_crashed;
         }));
-    for (auto& [nic, client] : clients_) {
-      client.gate.discard_completions(client.outputs.discard_outputs());
-      client.forwarded_size = 0;
-      client.first_incarnation = nic::ClientOutput::kNoIncarnation;
-      client.writes = {};
-      client.split_writes.clear();
-      ++client.restart_count;
-      if (client.channel) {
-        pacer_.record_restart(nic);
-        send_message(client, attach::NicRestarted{});
-      }
-    }
+    fail_outstanding_writes();
     update_pacer();
     for (const auto& [nic, client] : clients_) {
       if (client.channel || client.has_crashed) {
@@ -131,8 +123,21 @@ class Gateway final : public cluster::ClientService {
     send_order(0, {});
   }
 
+  void end_epoch() override {
+    schedule_task_(liveness_.timeout, [this, epoch = epoch_] {
+      if (epoch == epoch_) {
+        abandoned_epoch_ = epoch;
+        fail_outstanding_writes();
+        for (auto& [nic, client] : clients_) {
+          answer_requests(client);
+        }
+        end_epoch();  // For the writes that are posted from now on.
+      }
+    });
+  }
+
   void handle_report(std::uint64_t epoch, cluster::ClientReport report) override {
-    if (epoch != epoch_) {
+    if (epoch != epoch_ || epoch == abandoned_epoch_) {
       return;
     }
     pending_rounds_[report.round_number].push_back(std::move(report));
@@ -150,6 +155,30 @@ class Gateway final : public cluster::ClientService {
   }
 
  private:
+  void fail_outstanding_writes() {
+    for (auto& [nic, client] : clients_) {
+      client.gate.discard_completions(client.outputs.discard_outputs());
+      client.forwarded_size = 0;
+      client.first_incarnation = nic::ClientOutput::kNoIncarnation;
+      client.writes = {};
+      client.split_writes.clear();
+      ++client.restart_count;
+      if (client.channel) {
+        pacer_.record_restart(nic);
+        send_message(client, attach::NicRestarted{});
+      }
+    }
+  }
+
+  // Without an epoch no byte is placed, and the next one gets the regions and drains at its start.
+  void answer_requests(Client& client) {
+    if (epoch_ == abandoned_epoch_ && client.answered_request_number < client.request_number) {
+      nic::ClientOutput output;
+      output.request_number = client.request_number;
+      forward_output(client, std::move(output));
+    }
+  }
+
   [[nodiscard]] NicId choose_nic(const attach::AttachRequest& request) const {
     const std::uint32_t nic_count = topology_.get_config().get_nic_count();
     if (request.version != attach::kProtocolVersion) {
@@ -300,6 +329,7 @@ class Gateway final : public cluster::ClientService {
     client.has_crashed = kind == CommandKind::kCrash;
     closed_flags_[client.id] = !client.has_crashed;
     client.region_sizes.clear();
+    client.drains = {};
     client.writes = {};
     client.outputs = {};
     client.gate.close_gate();
@@ -308,7 +338,8 @@ class Gateway final : public cluster::ClientService {
   }
 
   static nic::ClientInput make_attach_input(const Client& client) {
-    nic::ClientInput input{client.id, client.nic, client.request_number, {}, {}};
+    nic::ClientInput input{
+        client.id, client.nic, client.request_number, client.drains.get_commands(), {}};
     for (const auto& [key, size] : client.region_sizes) {
       input.commands.push_back({.kind = CommandKind::kRegister, .key = key, .size = size});
     }
@@ -334,7 +365,9 @@ class Gateway final : public cluster::ClientService {
                   client.region_sizes.emplace(command.key, command.size).second);
     } else if (command.kind == CommandKind::kDrain) {
       SPRAY_CHECK(command.key < topology_.get_config().plane_count &&
-                  std::max(command.remote_offset, command.size) <= INT64_MAX / 2);
+                  std::cmp_less_equal(std::max(command.remote_offset, command.size),
+                                      nic::ClientCommand::kMaxDrainTime.count()));
+      client.drains.add_command(command, pacer_.get_time());
     } else {
       SPRAY_CHECK(command.kind == CommandKind::kRevoke &&
                   client.region_sizes.erase(command.key) == 1);
@@ -342,12 +375,13 @@ class Gateway final : public cluster::ClientService {
     client.request_number = request.request_number;
     pacer_.handle_region_request(client.nic);
     send_input({client.id, client.nic, client.request_number, {command}, {}});
+    answer_requests(client);
   }
 
   void handle_message(Client& client, attach::WriteBatch batch) {
     pacer_.handle_batch(client.nic);
     const std::uint64_t credit_size = attach::get_charged_size(batch);
-    if (batch.restart_count != client.restart_count) {
+    if (batch.restart_count != client.restart_count || epoch_ == abandoned_epoch_) {
       client.input_window->return_credit(credit_size);
       return;
     }
@@ -360,7 +394,7 @@ class Gateway final : public cluster::ClientService {
         staging_.record_write(client.id, command.peer);
       }
     }
-    client.writes.add_batch(batch,
+    client.writes.add_batch(batch, peer_window_size_,
                             [this](nic::ClientId peer) -> bool { return closed_flags_[peer]; });
     if (batch.commands.empty()) {
       client.input_window->return_credit(credit_size);
@@ -614,6 +648,7 @@ class Gateway final : public cluster::ClientService {
 
   const Topology& topology_;
   NicAllocator allocator_;
+  std::uint64_t peer_window_size_ = compute_peer_window_size(topology_.get_config());
   cluster::Liveness liveness_;
   TaskScheduler schedule_task_;
   ClockPacer pacer_;
@@ -628,6 +663,7 @@ class Gateway final : public cluster::ClientService {
   std::vector<bool> closed_flags_{false};  // By client id: whether it has closed its endpoint.
 
   std::uint64_t epoch_ = 0;
+  std::optional<std::uint64_t> abandoned_epoch_;  // Its writes have failed without a successor.
   std::vector<std::uint32_t> leaf_owners_;
   std::vector<ChannelPointer> owners_;
   std::uint64_t input_count_ = 0;

@@ -1,10 +1,23 @@
 #include "cluster/serve/outstanding_writes.hpp"
 
+#include <algorithm>
 #include <utility>
+
+#include "sim/engine/model.hpp"
 
 namespace spray::serve {
 
-void OutstandingWrites::add_batch(const attach::WriteBatch& batch,
+std::uint64_t compute_peer_window_size(const FabricConfig& fabric) {
+  // The post that answers a completion takes effect in the next window. Queues can double the time.
+  const Picoseconds delay =
+      2 * (fabric.get_unloaded_round_trip() + engine::get_window_duration(fabric));
+  const double size = fabric.link_rate.get_bytes_per_picosecond() * fabric.plane_count *
+                      static_cast<double>(delay.count());
+  return static_cast<std::uint64_t>(
+      std::clamp<double>(size, attach::kMinPeerWindowSize, attach::kClientWindowSize));
+}
+
+void OutstandingWrites::add_batch(const attach::WriteBatch& batch, std::uint64_t peer_window_size,
                                   const std::function<bool(nic::ClientId peer)>& is_closed) {
   std::uint64_t payload_size = 0;
   for (const nic::ClientCommand& command : batch.commands) {
@@ -15,7 +28,10 @@ void OutstandingWrites::add_batch(const attach::WriteBatch& batch,
     // The client counts each write for longer than the gateway does.
     NicLoad& load = nic_loads_[command.peer_nic];
     const bool has_high_priority = (command.flags & nic::ClientCommand::kHasHighPriority) != 0;
-    SPRAY_CHECK(load.charged_size < attach::kPeerWindowSize ||
+    const auto earlier = writes_.find(command.peer);
+    const std::uint64_t oldest_size =
+        earlier == writes_.end() ? 0 : earlier->second.front().charged_size;
+    SPRAY_CHECK(load.charged_size < oldest_size + peer_window_size ||
                 (has_high_priority && load.high_priority_count == 0));
     SPRAY_CHECK(attach::fits_client_window(charged_size_, load.charged_size, command.size));
     if (command.kind == nic::ClientCommand::Kind::kUpload) {

@@ -5,15 +5,19 @@
 #include <functional>
 #include <map>
 
+#include "base/fabric_config.hpp"
 #include "host/attach/protocol.hpp"
 
 namespace spray::serve {
+
+// For AttachReply::peer_window_size.
+std::uint64_t compute_peer_window_size(const FabricConfig& fabric);
 
 // One client's writes from their upload to their completion.
 class OutstandingWrites {
  public:
   // Throws RunError if `batch` is malformed, or exceeds a window.
-  void add_batch(const attach::WriteBatch& batch,
+  void add_batch(const attach::WriteBatch& batch, std::uint64_t peer_window_size,
                  const std::function<bool(nic::ClientId peer)>& is_closed);
   // Requires an outstanding write to `peer`, and removes the oldest. Returns whether `peer` had
   // closed before that write arrived.

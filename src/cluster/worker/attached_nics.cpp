@@ -133,7 +133,9 @@ ClientSummary AttachedNics::summarize_round() {
 
 bool AttachedNics::needs_announcement() const {
   return obeyed_status_.time_query_number != answered_query_number_ ||
-         (is_ready_ && controller_.get_time() != announced_time_ &&
+         (is_ready_ &&
+          (controller_.get_time() != announced_time_ ||
+           has_open_write_ != has_reported_open_write_) &&
           Clock::now() >= next_announcement_time_);
 }
 
@@ -167,7 +169,11 @@ std::optional<ClientReport> AttachedNics::finish_round(const ClientSummary& merg
     report_->round_number = reported_round_count_;
     report_->reporter_count = merged.reporter_count;
   }
-  reported_round_count_ += merged.reporter_count != 0 ? 1 : 0;
+  has_open_write_ = merged.open_write_count != 0;
+  if (merged.reporter_count != 0) {
+    ++reported_round_count_;
+    has_reported_open_write_ = has_open_write_;
+  }
   if (merged.waking_output_count != 0) {
     required_round_count_ = reported_round_count_;
   }

@@ -76,7 +76,10 @@ class AttachedNics {
   std::uint64_t input_count_ = 0;  // Applied or deferred.
   Picoseconds time_limit_{-1};
   GatewayStatus obeyed_status_;  // The one that gave `time_limit_`.
-  bool is_ready_ = false;        // The owners have attached the clients of the earlier epochs.
+  // On any owner. The gateway grants idle time to an open write, even if it causes no event.
+  bool has_open_write_ = false;
+  bool has_reported_open_write_ = false;
+  bool is_ready_ = false;  // The owners have attached the clients of the earlier epochs.
   bool has_input_in_transit_ = false;
   std::uint64_t required_round_count_ = 0;  // Up to the latest round that stopped the clock.
 

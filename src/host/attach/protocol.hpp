@@ -15,7 +15,7 @@
 namespace spray::attach {
 
 // The gateway refuses a client of any other version.
-inline constexpr std::uint32_t kProtocolVersion = 5;
+inline constexpr std::uint32_t kProtocolVersion = 6;
 inline constexpr NicId kAnyNic = UINT32_MAX;
 // The NIC answers this request number once it has the client.
 inline constexpr std::uint64_t kAttachRequestNumber = 1;
@@ -28,10 +28,11 @@ inline constexpr std::size_t kMaxBatchSize = std::size_t{256} << 10;
 inline constexpr std::size_t kMaxRegionCount = std::size_t{1} << 22;
 inline constexpr std::uint64_t kMaxOpenRequestCount = 1 << 16;  // One for each waiting thread.
 
-// A write to a NIC is uploaded once less than this is outstanding to that NIC, or if it is the only
-// outstanding one with high priority. It bounds the cluster's memory, and is many times a fabric's
-// bandwidth-delay product.
-inline constexpr std::uint64_t kPeerWindowSize = std::uint64_t{16} << 20;
+// A write to a NIC is uploaded once less than AttachReply::peer_window_size is outstanding behind
+// the oldest write to that NIC, or if it is the only outstanding one with high priority. That
+// bounds the cluster's memory, and keeps the NIC busy until the oldest write's completion has
+// returned.
+inline constexpr std::uint64_t kMinPeerWindowSize = std::uint64_t{16} << 20;
 // It also waits until less than this is outstanding to all peers.
 inline constexpr std::uint64_t kClientWindowSize = std::uint64_t{4} << 30;
 // Each peer may have this much outstanding although kClientWindowSize is full, so that peers that
@@ -73,19 +74,20 @@ struct AttachReply {
   ClientAddress address;
   cluster::Liveness liveness;
   StagingLocation staging;
+  std::uint64_t peer_window_size = kMinPeerWindowSize;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(error, is_input_error);
     if (error.empty()) {
-      archive(address, liveness, staging);
+      archive(address, liveness, staging, peer_window_size);
     }
   }
 };
 
 // ---- From the client.
 
-// A kRegister, kRevoke or kClose command. It survives a restart.
+// A kRegister, kRevoke, kDrain or kClose command. It survives a restart.
 struct RegionRequest {
   std::uint64_t request_number = 0;
   nic::ClientCommand command;

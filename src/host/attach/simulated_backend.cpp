@@ -25,7 +25,8 @@ using CommandKind = nic::ClientCommand::Kind;
 using CallScope = ThreadMonitor::CallScope;
 using Lock = std::unique_lock<std::mutex>;
 
-// Every event carries the simulated time. get_time asks the gateway if the last one is older.
+// Every event carries the simulated time. get_time asks the gateway if the last one is older, or
+// if the client has waited since.
 constexpr cluster::Milliseconds kMaxTimeAge{1};
 
 // With this many completions unpolled, the client confirms no write, which stops the senders once
@@ -169,13 +170,14 @@ class SimulatedBackend final : public backend::Backend {
                   Picoseconds duration) override {
     const CallScope call(*monitor_);
     Lock lock(mutex_);
-    check_failure();
+    const Picoseconds start =
+        std::min(read_time(lock), nic::ClientCommand::kMaxDrainTime - delay) + delay;
     send_request(lock, {.kind = CommandKind::kDrain,
                         .key = component.plane,
                         .peer = component.leaf,
                         .peer_nic = component.nic,
                         .generation = component.spine,
-                        .remote_offset = static_cast<std::uint64_t>(delay.count()),
+                        .remote_offset = static_cast<std::uint64_t>(start.count()),
                         .size = static_cast<std::uint64_t>(duration.count())});
   }
 
@@ -223,13 +225,14 @@ class SimulatedBackend final : public backend::Backend {
       return 0;
     }
     call.record_work();
-    if (!reported_state_) {
-      request_state();  // A state from before this call is obsolete.
-    }
     const std::size_t count = std::min(completions.size(), completions_.size());
     std::copy_n(completions_.begin(), count, completions.begin());
     completions_.erase(completions_.begin(),
                        completions_.begin() + static_cast<std::ptrdiff_t>(count));
+    // A state from before this call is obsolete. Other blocked calls may now stay blocked.
+    if (!reported_state_) {
+      request_state();
+    }
     send_confirmations();
     return count;
   }
@@ -254,13 +257,7 @@ class SimulatedBackend final : public backend::Backend {
     CallScope call(*monitor_);
     call.record_idle_call();
     Lock lock(mutex_);
-    if (cluster::Clock::now() >= time_expiry_) {
-      const std::uint64_t request_count = ++time_request_count_;
-      send_message(TimeRequest{});
-      state_change_.wait(lock, [&] { return time_reply_count_ >= request_count || failure_; });
-    }
-    check_failure();
-    return std::chrono::floor<std::chrono::nanoseconds>(time_);
+    return std::chrono::floor<std::chrono::nanoseconds>(read_time(lock));
   }
 
  private:
@@ -268,6 +265,16 @@ class SimulatedBackend final : public backend::Backend {
     std::span<std::byte> memory;
     bool is_revoking;
   };
+
+  Picoseconds read_time(Lock& lock) {
+    if (cluster::Clock::now() >= time_expiry_) {
+      const std::uint64_t request_count = ++time_request_count_;
+      send_message(TimeRequest{});
+      state_change_.wait(lock, [&] { return time_reply_count_ >= request_count || failure_; });
+    }
+    check_failure();
+    return time_;
+  }
 
   void stop_network(Lock& lock) {
     is_closing_ = true;
@@ -299,6 +306,7 @@ class SimulatedBackend final : public backend::Backend {
     send_message(StateReport{event_count_, state});
     if (state != ProgramState::kRunning) {
       reported_state_ = state;
+      time_expiry_ = {};  // The clock may run from now on.
     }
   }
 
@@ -416,6 +424,7 @@ class SimulatedBackend final : public backend::Backend {
     if (reply.error.empty()) {
       address_ = reply.address;
       liveness_ = reply.liveness;
+      writes_.set_peer_window_size(reply.peer_window_size);
       if (uses_shared_memory_) {
         staging_area_ =
             StagingArea::open_area(reply.staging, address_->cluster_id, address_->client);
@@ -502,8 +511,8 @@ class SimulatedBackend final : public backend::Backend {
     if (is_closing_) {
       return;
     }
-    update_time(events.time);
-    if (needs_state_report(output)) {
+    if (needs_state_report(output)) {  // Only these events hold the clock.
+      update_time(events.time);
       record_event(output.wakes_program());
     }
     apply_placements(output);

@@ -1,5 +1,6 @@
 #include "host/attach/thread_monitor.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <unistd.h>
@@ -27,20 +28,35 @@ pid_t read_thread_id() {
   return std::stoi(std::filesystem::read_symlink("/proc/thread-self").filename());
 }
 
-// A thread that has exited counts as sleeping.
-bool is_thread_sleeping(pid_t thread_id) {
+// Returns the state's letter in proc(5), which is X for a thread that has exited.
+char read_thread_state(pid_t thread_id) {
   const int descriptor =
       open(fmt::format("{}/{}/stat", kTaskDirectory, thread_id).c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) {
-    return true;
+    return 'X';
   }
   std::array<char, 64> buffer{};  // "ID (NAME) STATE", with a name of at most 15 bytes.
   const ssize_t size = read(descriptor, buffer.data(), buffer.size());
   close(descriptor);
   const std::string_view text(buffer.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0)));
   const std::size_t name_end = text.rfind(')');
-  return name_end == std::string_view::npos ||
-         std::string_view("SIZX").find(text.at(name_end + 2)) != std::string_view::npos;
+  return name_end == std::string_view::npos ? 'X' : text.at(name_end + 2);
+}
+
+// std::filesystem::directory_iterator terminates the process if an allocation fails.
+std::set<pid_t> list_thread_ids() {
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir(kTaskDirectory), closedir);
+  if (!directory) {
+    throw std::system_error(errno, std::generic_category(), kTaskDirectory);
+  }
+  std::set<pid_t> thread_ids;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has this stream.
+  while (const dirent* const entry = readdir(directory.get())) {
+    if (entry->d_name[0] != '.') {
+      thread_ids.insert(std::stoi(entry->d_name));
+    }
+  }
+  return thread_ids;
 }
 
 std::uint64_t generate_monitor_id() {
@@ -181,7 +197,7 @@ void ThreadMonitor::run_thread() {
     lock.lock();
     try {
       if (request_count == request_count_) {
-        answer_requests(activity);
+        answer_requests(activity, interval);
       }
     } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the next scan answers.
     }
@@ -189,10 +205,7 @@ void ThreadMonitor::run_thread() {
 }
 
 ThreadMonitor::Activity ThreadMonitor::scan_threads() {
-  std::set<pid_t> thread_ids;
-  for (const auto& entry : std::filesystem::directory_iterator(kTaskDirectory)) {
-    thread_ids.insert(std::stoi(entry.path().filename()));
-  }
+  std::set<pid_t> thread_ids = list_thread_ids();
   const std::lock_guard lock(records_mutex_);
   // The list lacks a thread that has started since, and can skip one while another exits.
   std::erase_if(records_, [&](const auto& entry) {
@@ -202,47 +215,68 @@ ThreadMonitor::Activity ThreadMonitor::scan_threads() {
     entry.second.acquire_writes();
     return has_exited;
   });
+  for (const auto& [thread_id, record] : records_) {
+    if (record.phase == ThreadPhase::kExcluded) {
+      thread_ids.erase(thread_id);
+    }
+  }
+  // A thread can wake one that the first pass has read, and wait before it is read itself.
+  const int pass_count = thread_ids.size() > 1 ? 2 : 1;
   Activity activity = Activity::kWaiting;
-  for (const pid_t thread_id : thread_ids) {
-    activity = std::max(activity, read_activity(thread_id));
-    if (activity == Activity::kRunning) {
-      break;
+  for (int pass = 0; pass < pass_count && activity == Activity::kWaiting; ++pass) {
+    for (auto id = thread_ids.begin(); id != thread_ids.end() && activity < Activity::kRunning;
+         ++id) {
+      activity = std::max(activity, read_activity(*id));
     }
   }
   return activity;
 }
 
 ThreadMonitor::Activity ThreadMonitor::read_activity(pid_t thread_id) const {
+  const auto read_kernel_activity = [thread_id] {
+    const char state = read_thread_state(thread_id);
+    if (state == 'D') {
+      return Activity::kUninterruptible;
+    }
+    return std::string_view("SIZX").find(state) != std::string_view::npos ? Activity::kWaiting
+                                                                          : Activity::kRunning;
+  };
   const auto entry = records_.find(thread_id);
   if (entry == records_.end()) {
-    return is_thread_sleeping(thread_id) ? Activity::kWaiting : Activity::kRunning;
+    return read_kernel_activity();
   }
   const ThreadRecord& record = entry->second;
   const ThreadPhase phase = record.phase;
   const std::uint64_t idle_request_count = record.idle_request_count;
-  // The phase is read again, because the sleep can be in a call that has begun meanwhile.
-  if (phase == ThreadPhase::kBlocked || phase == ThreadPhase::kExcluded ||
-      idle_request_count == request_count_ ||
-      (phase == ThreadPhase::kInProgram && is_thread_sleeping(thread_id) &&
-       record.phase == ThreadPhase::kInProgram)) {
+  if (phase == ThreadPhase::kBlocked || idle_request_count == request_count_) {
     return Activity::kWaiting;
+  }
+  if (phase == ThreadPhase::kInProgram) {
+    // The phase is read again, because the sleep can be in a call that has begun meanwhile.
+    const Activity activity = read_kernel_activity();
+    if (activity != Activity::kRunning && record.phase == ThreadPhase::kInProgram) {
+      return activity;
+    }
   }
   return idle_request_count != 0 ? Activity::kPolling : Activity::kRunning;
 }
 
-void ThreadMonitor::answer_requests(Activity activity) {
+void ThreadMonitor::answer_requests(Activity activity, cluster::Seconds interval) {
   ProgramState state = ProgramState::kWaiting;
   if (activity == Activity::kWaiting) {
     running_start_.reset();
   } else {
     const cluster::Seconds cpu_time(cluster::read_clock_seconds(CLOCK_PROCESS_CPUTIME_ID));
     running_start_ = running_start_.value_or(cpu_time);
+    if (activity == Activity::kUninterruptible) {
+      *running_start_ -= interval;  // Such a wait uses no processor time.
+    }
     state = cpu_time - *running_start_ < kMaxRunningTime ? ProgramState::kRunning
                                                          : ProgramState::kComputing;
   }
   for (auto& [requester, request] : requests_) {
     if (state != ProgramState::kRunning ||
-        (activity == Activity::kRunning && std::exchange(request.reports_running, false))) {
+        (activity >= Activity::kRunning && std::exchange(request.reports_running, false))) {
       request.handle_state(state);
     }
   }

@@ -24,7 +24,8 @@ class ThreadMonitor {
  public:
   // A library can poll several times between a completion and the post that answers it.
   static constexpr std::uint32_t kMinIdleCallCount = 32;
-  // The processor time after which a process that has not waited is ProgramState::kComputing.
+  // The time on processors and disks after which a process that has not waited is
+  // ProgramState::kComputing.
   static constexpr cluster::Seconds kMaxRunningTime{1};
 
   // Marks the calling thread as running for the duration of a library call, in which it can sleep
@@ -72,8 +73,9 @@ class ThreadMonitor {
  private:
   enum class ThreadPhase : std::uint8_t { kInProgram, kInCall, kBlocked, kExcluded };
   // Of a thread or the process, which has the maximum of its threads. kPolling: a polling loop has
-  // not yet made kMinIdleCallCount calls since the latest request.
-  enum class Activity : std::uint8_t { kWaiting, kPolling, kRunning };
+  // not yet made kMinIdleCallCount calls since the latest request. kUninterruptible: it waits for a
+  // disk or a lock of the kernel, which is part of a computation.
+  enum class Activity : std::uint8_t { kWaiting, kPolling, kRunning, kUninterruptible };
 
   struct ThreadRecord {
     std::atomic<ThreadPhase> phase = ThreadPhase::kInProgram;
@@ -97,7 +99,8 @@ class ThreadMonitor {
   void run_thread();
   [[nodiscard]] Activity scan_threads();
   [[nodiscard]] Activity read_activity(pid_t thread_id) const;
-  void answer_requests(Activity activity);
+  // `interval` is the time between scans.
+  void answer_requests(Activity activity, cluster::Seconds interval);
 
   const pid_t process_id_;
   const std::uint64_t id_;  // Unlike the address, it is never reused.

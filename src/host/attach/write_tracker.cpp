@@ -79,7 +79,9 @@ void WriteTracker::admit_writes(Peer& peer) {
     const bool has_high_priority = index < peer.posted_priority_end;
     const bool raises_priority =
         has_high_priority && peer.admitted_priority_end <= peer.completed_count;
-    if (peer.admitted_size >= kPeerWindowSize && !raises_priority) {
+    if (peer.admitted_count != 0 && !raises_priority &&
+        peer.admitted_size - get_charged_size(make_admitted_request(peer, 0).size) >=
+            peer_window_size_) {
       return;
     }
     const Write& write = peer.writes[peer.admitted_count];

@@ -21,6 +21,7 @@ class WriteTracker {
   // Precedes add_peer. Large writes to the peers that read the file then go through `area`, which
   // must outlive the tracker.
   void set_staging_area(StagingArea* area) { staging_area_ = area; }
+  void set_peer_window_size(std::uint64_t size) { peer_window_size_ = size; }
 
   void add_peer(nic::ClientId client, NicId nic);
   [[nodiscard]] bool contains_peer(nic::ClientId client) const { return peers_.contains(client); }
@@ -88,6 +89,7 @@ class WriteTracker {
   std::deque<spray_completion>& completions_;
   std::unordered_map<nic::ClientId, Peer> peers_;
   std::unordered_map<NicId, PeerNic> peer_nics_;
+  std::uint64_t peer_window_size_ = kMinPeerWindowSize;
   std::uint64_t admitted_size_ = 0;  // Of all peers.
   std::deque<Write> uploads_;
   std::uint64_t uploaded_size_ = 0;  // Of the first of `uploads_`, like the next.

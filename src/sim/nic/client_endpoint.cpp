@@ -99,7 +99,7 @@ void ClientEndpoint::start_boot(Picoseconds now) {
 }
 
 void ClientEndpoint::detach_client() {
-  endpoint_.reset();
+  endpoint_.reset_with_drains();
   registrations_.clear();
   placed_registrations_.clear();
   failed_generations_.clear();
@@ -129,7 +129,7 @@ void ClientEndpoint::apply_command(const ClientCommand& command, bool is_host_cr
           {command.key, command.peer, command.generation, command.peer_nic},
           Picoseconds{command.remote_offset},
           Picoseconds{command.remote_offset + command.size}};
-      endpoint_.add_drain(drain.shift_times(now), now);
+      endpoint_.add_drain(drain, now);
       break;
     }
     case ClientCommand::Kind::kUpload:

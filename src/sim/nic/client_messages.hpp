@@ -26,8 +26,8 @@ struct ClientCommand {
     kPost,
     kClose,  // Revokes every region. The endpoint still acknowledges what it has placed.
     kCrash,  // The endpoint stops answering.
-    // The plane `key`, leaf `peer`, spine `generation` and NIC `peer_nic`. The outage starts in
-    // `remote_offset` picoseconds, and lasts for `size`.
+    // The plane `key`, leaf `peer`, spine `generation` and NIC `peer_nic`. The outage starts at
+    // the time `remote_offset`, and lasts for `size`: picoseconds, up to kMaxDrainTime each.
     kDrain,
   };
 
@@ -42,6 +42,8 @@ struct ClientCommand {
   // outstanding when a part is posted, but others can follow the last part at once.
   static constexpr int kPartCountShift = 16;
   static constexpr std::uint64_t kPartSize = std::uint64_t{1} << 20;
+
+  static constexpr Picoseconds kMaxDrainTime{INT64_MAX / 2};
 
   [[nodiscard]] static bool is_part(std::uint32_t flags) { return flags >= kIsFirstPart; }
 

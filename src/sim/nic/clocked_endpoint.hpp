@@ -88,6 +88,12 @@ class ClockedEndpoint : private Endpoint {
     Endpoint::add_drain(drain.shift_times(clock_offset_), now + clock_offset_);
   }
 
+  // Like reset, but keeps only the scenario's drains.
+  void reset_with_drains() {
+    Endpoint::reset(/*keeps_drains=*/false);
+    notice_time_ = Picoseconds{-1};
+  }
+
   [[nodiscard]] bool poll_stripe(Picoseconds now, transport::Stripe& stripe) {
     if (!drain_notices_->is_empty()) [[unlikely]] {
       take_drain_notices(now);

@@ -259,7 +259,8 @@ TEST_F(AttachProtocolTest, EndsOnlyConnectionThatExceedsPeerWindow) {
   channel_->send_message(cluster::encode_message<attach::ClientMessage>(attach::RegionRequest{
       attach::kAttachRequestNumber + 1,
       {.kind = nic::ClientCommand::Kind::kRegister, .key = 7, .size = source_.size()}}));
-  for (std::uint64_t size = 0; size <= attach::kPeerWindowSize; size += source_.size()) {
+  for (std::uint64_t size = 0; size <= attach::kMinPeerWindowSize + source_.size();
+       size += source_.size()) {
     post_write(address_.client, address_.nic, 7);
   }
   while (!wait_for_message().empty()) {

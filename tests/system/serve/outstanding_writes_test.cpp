@@ -12,17 +12,17 @@
 namespace spray::serve {
 namespace {
 
-using attach::kPeerWindowSize;
+using attach::kMinPeerWindowSize;
 
 class OutstandingWritesTest : public testing::Test {
  protected:
-  static constexpr NicId kPeerCount = attach::kClientWindowSize / kPeerWindowSize;
+  static constexpr NicId kPeerCount = attach::kClientWindowSize / kMinPeerWindowSize;
 
   void add_batch(const attach::WriteBatch& batch) {
-    writes_.add_batch(batch, [](nic::ClientId) { return false; });
+    writes_.add_batch(batch, kMinPeerWindowSize, [](nic::ClientId) { return false; });
   }
 
-  void add_write(nic::ClientId peer, NicId nic, std::uint32_t size = kPeerWindowSize,
+  void add_write(nic::ClientId peer, NicId nic, std::uint32_t size = kMinPeerWindowSize,
                  std::uint32_t flags = 0) {
     batch_.payload.resize(size);
     batch_.commands = {{.kind = nic::ClientCommand::Kind::kPost,
@@ -58,14 +58,16 @@ TEST_F(OutstandingWritesTest, RefusesWritesBeyondPeerWindow) {
   for (const std::uint32_t flags : {0U, kHigh}) {
     writes_ = {};
     add_write(1, 1);
+    add_write(1, 1);
     add_write(1, 1, 0, kHigh);
+    EXPECT_THROW(add_write(1, 1, 0, flags), RunError);
     EXPECT_THROW(add_write(2, 1, 0, flags), RunError);
   }
 }
 
 // The completions reach the client after the gateway has removed their writes.
 TEST_F(OutstandingWritesTest, AcceptsEveryBatchOfWriteTracker) {
-  const std::vector<std::byte> source(kPeerWindowSize / 2);
+  const std::vector<std::byte> source(kMinPeerWindowSize / 2);
   std::deque<spray_completion> completions;
   attach::WriteTracker tracker(completions);
   tracker.add_peer(1, 1);

@@ -24,6 +24,8 @@ size = "1GiB"
 
 class RollbackTest : public testing::Test {
  protected:
+  static constexpr std::size_t kWriteSize = std::size_t{256} << 10;
+
   spray_write_status complete_write() {
     sender_.endpoint.reset_peer(peer_);
     return sender_.complete_write(make_write(peer_, ReceiverProcess::kKey, 0, {}));
@@ -53,10 +55,27 @@ class RollbackTest : public testing::Test {
   }
 
   ServeProcess cluster_{kScenario, {"--workers=2", "--checkpoint-interval=0s"}};
-  ReceiverProcess receiver_{cluster_.make_options("15"), 1};
+  ReceiverProcess receiver_{cluster_.make_options("15"), kWriteSize};
   Host sender_{0, cluster_.make_options("0")};
   spray_peer peer_ = sender_.endpoint.connect_peer(receiver_.address);
 };
+
+TEST_F(RollbackTest, KeepsDrainOfClient) {
+  const auto count_sent_packets = [this] {
+    const std::uint64_t earlier_count = sender_.endpoint.get_plane_evidence()[0].sent_packets;
+    const std::vector source = generate_bytes(kWriteSize, 1);
+    sender_.endpoint.reset_peer(peer_);
+    EXPECT_EQ(sender_.complete_write(make_write(peer_, ReceiverProcess::kKey, 0, source)),
+              SPRAY_WRITE_OK);
+    return sender_.endpoint.get_plane_evidence()[0].sent_packets - earlier_count;
+  };
+  advance_clock(1ms);
+  sender_.endpoint.plan_drain({0, SPRAY_ANY, SPRAY_ANY, SPRAY_ANY, 0, 3'600'000'000'000});
+  ASSERT_EQ(count_sent_packets(), 0);
+
+  lose_worker();
+  EXPECT_EQ(count_sent_packets(), 0);
+}
 
 TEST_F(RollbackTest, KeepsFaultInForce) {
   advance_clock(1ms);

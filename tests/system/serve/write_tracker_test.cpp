@@ -71,7 +71,7 @@ class WriteTrackerTest : public testing::Test {
     return statuses;
   }
 
-  std::vector<std::byte> source_{kPeerWindowSize};
+  std::vector<std::byte> source_{kMinPeerWindowSize};
   std::vector<std::uint32_t> uploaded_flags_;
   std::deque<spray_completion> completions_;
   WriteTracker tracker_{completions_};
@@ -81,9 +81,10 @@ TEST_F(WriteTrackerTest, BlocksOnlyPeerWhoseWindowIsFull) {
   tracker_.add_peer(1, kNic);
   tracker_.add_peer(2, kNic + 1);
   post_write(1, source_.size());
+  post_write(1, source_.size());
   post_write(1);
   post_write(2);
-  EXPECT_THAT(upload_writes(), ElementsAre(1, 2));
+  EXPECT_THAT(upload_writes(), ElementsAre(1, 1, 2));
 
   tracker_.handle_completion({1, kNic, SPRAY_WRITE_OK});
   EXPECT_THAT(upload_writes(), ElementsAre(1));
@@ -92,10 +93,10 @@ TEST_F(WriteTrackerTest, BlocksOnlyPeerWhoseWindowIsFull) {
 TEST_F(WriteTrackerTest, GivesNicPriorityOfWriteBehindFullWindow) {
   constexpr std::uint32_t kHigh = SPRAY_WRITE_HIGH_PRIORITY;
   tracker_.add_peer(1, kNic);
-  for (int index = 0; index < 3; ++index) {
+  for (int index = 0; index < 4; ++index) {
     post_write(1, source_.size());
   }
-  EXPECT_THAT(upload_writes(), ElementsAre(1));
+  EXPECT_THAT(upload_writes(), ElementsAre(1, 1));
 
   post_write(1, 0, kHigh);
   post_write(1);
@@ -104,7 +105,7 @@ TEST_F(WriteTrackerTest, GivesNicPriorityOfWriteBehindFullWindow) {
     tracker_.handle_completion({1, kNic, SPRAY_WRITE_OK});
     upload_writes();
   }
-  EXPECT_THAT(uploaded_flags_, ElementsAre(0, kHigh, kHigh, kHigh, 0));
+  EXPECT_THAT(uploaded_flags_, ElementsAre(0, 0, kHigh, kHigh, kHigh, 0));
 }
 
 TEST_F(WriteTrackerTest, FlushesRejectedWriteBehindTimeout) {
@@ -187,7 +188,7 @@ TEST_F(WriteTrackerTest, CompletesLargeWriteBesidePeerThatRefillsClientWindow) {
 TEST_F(WriteTrackerTest, SlowAdmitsLargeWriteBesidePeersThatFillClientWindow) {
   const nic::ClientId peer = fill_client_window();
   upload_writes();
-  const std::vector source = test::generate_bytes(kPeerWindowSize + 5, 1);
+  const std::vector source = test::generate_bytes(kMinPeerWindowSize + 5, 1);
   std::vector<std::byte> destination(source.size());
   tracker_.post_write(test::make_write(peer, 0, 0, source));
   post_write(peer);
