@@ -2,7 +2,7 @@
 
 import unittest
 
-from failover_test import CONSECUTIVE_FAILURES, FailoverTestCase, INCAST_ON_TWO_PLANES, NO_HINT, OVERSUBSCRIBED, PORT_THAT_CANNOT_RECEIVE, UNEVEN_SIZES
+from failover_test import CONSECUTIVE_FAILURES, FailoverTestCase, INCAST_ON_TWO_PLANES, NO_HINT, OVERSUBSCRIBED, PORT_THAT_CANNOT_RECEIVE
 
 OVERSUBSCRIBED_SMALL_LEAVES = """
 fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, spines = 4, link_delay = "1500ns", port_buffer = "256KiB" }
@@ -12,14 +12,6 @@ fault = [{ target = "nic-link", kind = "down", at = "61us", silent = false }]
 
 
 class SlowKnownIssueFailoverTest(FailoverTestCase):
-    @unittest.expectedFailure
-    def test_uneven_all_to_all_beside_a_dead_link(self) -> None:
-        self.assert_promise_holds(UNEVEN_SIZES, 11)
-
-    @unittest.expectedFailure
-    def test_uneven_all_to_all_beside_a_dead_leaf(self) -> None:
-        self.assert_promise_holds(UNEVEN_SIZES.replace("nic-link", "leaf"), 103, 105, 119)
-
     @unittest.expectedFailure
     def test_large_all_to_all_without_a_hint_beside_a_dead_leaf(self) -> None:
         self.assert_promise_holds(NO_HINT, 1)

@@ -125,6 +125,12 @@ fault = [{ target = "leaf", plane = 3, leaf = 0, kind = "down", at = "100us", du
 
 
 class SlowFailoverTest(FailoverTestCase):
+    def test_uneven_all_to_all_beside_a_dead_leaf_with_few_last_senders(self) -> None:
+        self.assert_promise_holds(UNEVEN_SIZES.replace("nic-link", "leaf"), 103, 105, 119)
+
+    def test_uneven_all_to_all_beside_a_dead_link_with_few_last_senders(self) -> None:
+        self.assert_promise_holds(UNEVEN_SIZES, 11)
+
     def test_uneven_all_to_all_beside_a_dead_leaf(self) -> None:
         scenario = UNEVEN_SIZES.replace("nic-link", "leaf")
         self.assert_promise_holds(scenario, 107, 113, 117, has_control=True)
