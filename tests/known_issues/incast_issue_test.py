@@ -8,21 +8,6 @@ from incast_testing import IncastTestCase
 
 class SlowKnownIssueIncastTest(IncastTestCase):
     @unittest.expectedFailure
-    def test_lone_packets_beside_eight_long_writes(self) -> None:
-        for seed in range(125, 135):
-            self.assert_promise_holds(
-                f"seed = {seed}"
-                + """
-fabric = { hosts = 66 }
-job = { steps = 3 }
-traffic = [
-  { pattern = "incast", size = "4kB", jitter = "100us", hosts = "0-64" },
-  { pattern = "incast", size = "8MB", senders = 8, hosts = "0,65" },
-]
-"""
-            )
-
-    @unittest.expectedFailure
     def test_first_burst_into_deep_buffers_stalls_no_connection(self) -> None:
         self.assert_promise_holds(DEEP_BUFFER_WITHOUT_TRIMMING)
 

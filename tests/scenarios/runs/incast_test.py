@@ -364,3 +364,19 @@ port_buffer = "4MiB"
 """,
             fair_share_us=[419, 475],
         )
+
+
+class SlowMixedIncastTest(IncastTestCase):
+    def test_lone_packets_beside_eight_long_writes(self) -> None:
+        for seed in range(125, 135):
+            self.assert_promise_holds(
+                f"seed = {seed}"
+                + """
+fabric = { hosts = 66 }
+job = { steps = 3 }
+traffic = [
+  { pattern = "incast", size = "4kB", jitter = "100us", hosts = "0-64" },
+  { pattern = "incast", size = "8MB", senders = 8, hosts = "0,65" },
+]
+"""
+            )

@@ -127,6 +127,30 @@ TEST(DeterminismTest, MatchesOracleUnderCongestion) {
       {"transport.path_label=entropy", "fabric.nics_per_leaf=70", "fabric.spines=40"}));
 }
 
+// Short writes are trimmed beside long ones. The smaller buffers also trim expedited packets.
+TEST(DeterminismTest, MatchesOracleWithExpeditedRetransmissions) {
+  for (const std::string buffer_size : {"24KiB", "6KiB"}) {
+    SCOPED_TRACE(buffer_size);
+    const Scenario scenario = parse_scenario(
+        R"(
+        fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 8, planes = 2 }
+        traffic = [
+          { pattern = "incast", size = [64, 16384], jitter = "30us", senders = 55, hosts = "0-55" },
+          { pattern = "incast", size = "1MB", senders = 8, hosts = "0,56-63" },
+        ]
+        fault = [{ target = "spine", kind = "drop", probability = 0.01 }])",
+        {"fabric.port_buffer=" + buffer_size, "fabric.control_buffer=" + buffer_size});
+    expect_oracle_results(scenario);
+    PartitionedRun run(scenario, 3);
+    for (std::uint32_t round = 1; run.run_round(); ++round) {
+      if (round % 8 == 0) {
+        run.move_leaves(2 + round / 8 % 2);
+      }
+    }
+    expect_same_results(run.get_summary(), run_staged(scenario));
+  }
+}
+
 TEST(DeterminismTest, WatchedPortsMatchOracleAndSurviveMoves) {
   const auto check = [](Scenario scenario) {
     scenario.output.deepest_port_count = 100'000;
