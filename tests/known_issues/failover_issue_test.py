@@ -2,7 +2,7 @@
 
 import unittest
 
-from failover_test import CONSECUTIVE_FAILURES, FailoverTestCase, INCAST_ON_TWO_PLANES, NO_HINT, OVERSUBSCRIBED, PORT_THAT_CANNOT_RECEIVE
+from failover_test import CONSECUTIVE_FAILURES, FailoverTestCase, INCAST_ON_TWO_PLANES, NO_HINT, OVERSUBSCRIBED
 
 OVERSUBSCRIBED_SMALL_LEAVES = """
 fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, spines = 4, link_delay = "1500ns", port_buffer = "256KiB" }
@@ -31,7 +31,3 @@ class SlowKnownIssueFailoverTest(FailoverTestCase):
     @unittest.expectedFailure
     def test_dead_fabric_link_after_the_outage_of_a_leaf(self) -> None:
         self.assert_promise_holds(CONSECUTIVE_FAILURES, 1, 11)
-
-    @unittest.expectedFailure
-    def test_silent_one_way_failure_with_entropy_labels(self) -> None:
-        self.assert_promise_holds(PORT_THAT_CANNOT_RECEIVE, *range(1, 9))

@@ -125,6 +125,9 @@ fault = [{ target = "leaf", plane = 3, leaf = 0, kind = "down", at = "100us", du
 
 
 class SlowFailoverTest(FailoverTestCase):
+    def test_acks_bypass_a_port_that_cannot_receive(self) -> None:
+        self.assert_promise_holds(PORT_THAT_CANNOT_RECEIVE, *range(1, 9))
+
     def test_uneven_all_to_all_beside_a_dead_leaf_with_few_last_senders(self) -> None:
         self.assert_promise_holds(UNEVEN_SIZES.replace("nic-link", "leaf"), 103, 105, 119)
 
