@@ -2,18 +2,10 @@
 
 import unittest
 
-from flapping_nic_test import SHORT_UP_TIME_SCENARIO
 from incast_testing import IncastTestCase
 
 
 class KnownIssueFlappingNicTest(IncastTestCase):
-    @unittest.expectedFailure
-    def test_up_time_of_one_percent_and_below_a_round_trip_causes_no_error(self) -> None:
-        self.write_file("job.toml", SHORT_UP_TIME_SCENARIO.replace("27us", "29700ns"))
-        # An expected failure would hide a run that does not finish. A cleanup's failure counts.
-        self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["status"], "finished"))
-        self.compute_digest("job.toml", "--set=job.steps=4")
-
     @unittest.expectedFailure
     def test_up_time_of_one_round_trip_behind_deep_buffers_delays_no_recovery(self) -> None:
         self.write_file(

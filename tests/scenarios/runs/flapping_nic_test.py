@@ -44,6 +44,11 @@ trimming = false
 
 
 class FlappingNicTest(CliTestCase):
+    def test_up_time_of_one_percent_and_below_a_round_trip_causes_no_error(self) -> None:
+        self.write_file("job.toml", SHORT_UP_TIME_SCENARIO.replace("27us", "29700ns"))
+        self.compute_digest("job.toml", "--set=job.steps=4")
+        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
+
     def test_probe_of_a_silent_peer_reveals_the_up_interval(self) -> None:
         self.write_file("job.toml", LONG_PERIOD_SCENARIO.format('pattern = "all-to-all"'))
         self.compute_digest("job.toml")
