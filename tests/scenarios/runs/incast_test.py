@@ -112,6 +112,22 @@ at = "200us"
 
 
 class SlowDeepBufferIncastTest(IncastTestCase):
+    def test_first_burst_into_deep_buffers_stalls_no_connection(self) -> None:
+        self.assert_promise_holds(DEEP_BUFFER_WITHOUT_TRIMMING)
+
+    def test_first_burst_is_bounded(self) -> None:
+        self.assert_promise_holds(
+            """seed = 12
+fabric.hosts = 65
+fabric.port_buffer = "64MiB"
+fabric.link_rate = "100Gbps"
+fabric.planes = 2
+fabric.link_delay = "200ns"
+transport = { path_label = "entropy" }
+traffic = [{ pattern = "incast", size = 222413 }]
+"""
+        )
+
     def test_deep_buffers_on_slow_links_stall_no_connection(self) -> None:
         self.assert_promise_holds(
             """seed = 1564

@@ -43,7 +43,10 @@ class LinksTest(CliTestCase):
 
     def test_marks_equal_the_receivers_count_if_nothing_is_lost(self) -> None:
         rows = self.watch_links(
-            "1000", "--set=fabric.port_buffer=4MiB", "--set=transport.tail_parity=false"
+            "1000",
+            "--set=fabric.port_buffer=4MiB",
+            "--set=fabric.ecn=[0.01, 0.1]",
+            "--set=transport.tail_parity=false",
         )
         packets = self.read_summary("last")["packets"]
 
