@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/terminal.hpp"
 #include "cli/local_run.hpp"
 #include "cli/scenario_options.hpp"
 #include "report/derived_metrics.hpp"
@@ -26,7 +27,7 @@ std::string format_total(double count) {
 }
 
 void print_row(std::string_view label, std::string_view value) {
-  fmt::print("{:<14}{}\n", label, value);
+  print_output("{:<14}{}\n", label, value);
 }
 
 struct SwitchTier {
@@ -150,7 +151,7 @@ class CheckCommand : public Command {
     const engine::Model model(scenario_options_.load_scenario());
     if (prints_scenario_) {
       // With the heading, a saved copy would look like a run's file.
-      fmt::print("{}", format_scenario(model.scenario).substr(kResolvedScenarioHeading.size()));
+      print_output("{}", format_scenario(model.scenario).substr(kResolvedScenarioHeading.size()));
       return ExitStatus::kSuccess;
     }
     print_fabric(model.topology);

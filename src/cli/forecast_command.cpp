@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <charconv>
-#include <cstdio>
 #include <set>
 
 #include "base/error.hpp"
+#include "base/terminal.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/sweep_executor.hpp"
@@ -16,6 +16,7 @@
 #include "scenario/text.hpp"
 #include "scenario/warnings.hpp"
 #include "store/names.hpp"
+#include "store/saved_scenario.hpp"
 
 namespace spray::cli {
 namespace {
@@ -87,7 +88,7 @@ class ForecastCommand : public Command {
     if (!comparison_.is_finished) {
       throw RunError(stop_reason.value_or("a sample failed, so the forecast is unfinished"));
     }
-    fmt::print("{}", format_summary(comparison_));
+    print_output("{}", format_summary(comparison_));
     return ExitStatus::kSuccess;
   }
 
@@ -126,6 +127,7 @@ class ForecastCommand : public Command {
         }
       }
     }
+    sweep.job_checksum = store::compute_job_checksum(scenarios);
     return scenarios;
   }
 
@@ -140,8 +142,8 @@ class ForecastCommand : public Command {
           std::move(scenario), limits, scenario_options_.get_thread_count(),
           std::bind_front(&ForecastCommand::draw_timeline_progress, this)));
       bar_.reset();
-      fmt::print("{}", format_timeline_summary(comparison_, comparison_.forecasts.size() - 1));
-      std::fflush(stdout);
+      print_output("{}", format_timeline_summary(comparison_, comparison_.forecasts.size() - 1));
+      flush_standard_output();
     }
   }
 

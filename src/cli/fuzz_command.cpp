@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/machine.hpp"
+#include "base/terminal.hpp"
 #include "cli/command.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/progress_bar.hpp"
@@ -25,12 +26,12 @@ auto group_by_kind(const std::vector<fuzz::Failure>& failures) {
 }
 
 void print_heading(const std::string& violation, const std::vector<fuzz::Failure>& failures) {
-  fmt::print("# VIOLATION: {}\n# {} seeds:", violation.substr(0, violation.find('\n')),
-             failures.size());
+  print_output("# VIOLATION: {}\n# {} seeds:", violation.substr(0, violation.find('\n')),
+               failures.size());
   for (std::size_t index = 0; index < std::min(failures.size(), kMaxListedSeedCount); ++index) {
-    fmt::print(" {}", failures[index].seed);
+    print_output(" {}", failures[index].seed);
   }
-  fmt::print("\n");
+  print_output("\n");
 }
 
 class FuzzCommand : public Command {
@@ -67,15 +68,15 @@ class FuzzCommand : public Command {
     for (const auto& [kind, failures] : group_by_kind(result.history_failures)) {
       const std::string& violation = failures.front().violation;
       print_heading(violation, failures);
-      fmt::print("# ---- call history ----{}\n", violation.substr(violation.find('\n')));
+      print_output("# ---- call history ----{}\n", violation.substr(violation.find('\n')));
     }
     const std::size_t failure_count = result.failures.size() + result.history_failures.size();
     const fuzz::Coverage& coverage = result.coverage;
-    fmt::print("# {} writes, {} of them with an error; {} data packets, {} retransmissions\n",
-               coverage.write_count, coverage.error_count, coverage.data_packet_count,
-               coverage.retransmission_count);
-    fmt::print("# {} of {} seeds checked, from seed {}; {} failed\n", result.checked_count,
-               options_.seed_count, options_.first_seed, failure_count);
+    print_output("# {} writes, {} of them with an error; {} data packets, {} retransmissions\n",
+                 coverage.write_count, coverage.error_count, coverage.data_packet_count,
+                 coverage.retransmission_count);
+    print_output("# {} of {} seeds checked, from seed {}; {} failed\n", result.checked_count,
+                 options_.seed_count, options_.first_seed, failure_count);
     return failure_count == 0 && result.checked_count == options_.seed_count
                ? ExitStatus::kSuccess
                : ExitStatus::kRunFailed;
@@ -100,12 +101,12 @@ class FuzzCommand : public Command {
     print_heading(violation, failures);
     const std::vector<ScenarioFile> files = format_scenario_files(scenario);
     for (const ScenarioFile& file : files) {
-      fmt::print("# ---- {} ----\n{}\n", file.name, file.contents);
+      print_output("# ---- {} ----\n{}\n", file.name, file.contents);
     }
     if (!output_directory_.empty()) {
       const std::filesystem::path directory =
           save_to_new_directory(files, output_directory_ / fmt::format("seed-{}", scenario.seed));
-      fmt::print("# saved in {}\n", directory.string());
+      print_output("# saved in {}\n", directory.string());
     }
   }
 

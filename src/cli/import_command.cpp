@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <cctype>
-#include <system_error>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/fabric_config.hpp"
-#include "base/files.hpp"
+#include "base/terminal.hpp"
 #include "cli/command.hpp"
 #include "scenario/aicb/converter.hpp"
 #include "scenario/chakra/reader.hpp"
@@ -15,9 +15,12 @@
 #include "scenario/limits.hpp"
 #include "scenario/text.hpp"
 #include "scenario/trace/goal_reader.hpp"
+#include "store/file_group.hpp"
 
 namespace spray::cli {
 namespace {
+
+bool is_control_character(unsigned char character) { return std::iscntrl(character) != 0; }
 
 class ImportCommand : public Command {
  public:
@@ -93,40 +96,48 @@ class ImportCommand : public Command {
 
   ExitStatus execute() override {
     parse_options();
-    const std::filesystem::path graph_path = make_graph_path();
-    check_output_paths(graph_path);
+    // Before the conversion, which can take long.
+    store::FileGroup outputs(store::InputFiles(list_input_paths()), overwrites_);
+    const std::filesystem::path scenario_target = outputs.add_file("--output", output_path_);
+    const std::filesystem::path graph_path = make_graph_path(scenario_target);
+    const std::filesystem::path graph_target = outputs.add_file("--output", graph_path);
+    const std::filesystem::path node_map_target =
+        node_map_path_.empty() ? "" : outputs.add_file("--node-map", node_map_path_);
+    const std::string graph_reference = format_graph_reference(graph_path);
     const trace::ConvertedTrace result = convert_input();
     const graph::Graph& graph = result.graph;
     layout_.gpus_per_host =
         std::min(gpus_per_host_.value_or(result.has_host_ranks ? 1 : layout_.gpus_per_host),
                  graph.get_rank_count());
-    // The scenario comes last, so that it never names a graph that does not exist.
-    write_output(graph_path, graph::format_graph(graph));
+    const std::string graph_text = graph::format_graph(graph);
+    const std::string scenario_text =
+        format_imported_scenario(graph, layout_, graph_reference, description_);
+    std::vector<store::FileGroup::Contents> files{{graph_target, graph_text}};
     if (!node_map_path_.empty()) {
-      write_output(node_map_path_, result.node_map);
+      files.emplace_back(node_map_target, result.node_map);
     }
-    write_output(output_path_, format_imported_scenario(
-                                   graph, layout_, graph_path.filename().string(), description_));
+    files.emplace_back(scenario_target, scenario_text);
+    outputs.write_files(files);
 
     std::uint64_t node_count = 0;
     for (graph::Rank rank = 0; rank < graph.get_rank_count(); ++rank) {
       node_count += graph.get_program(rank).get_node_count();
     }
-    fmt::print("Wrote {} and {}\n", output_path_.string(), graph_path.string());
-    fmt::print(
+    print_output("Wrote {} and {}\n", output_path_.string(), graph_path.string());
+    print_output(
         "GPUs               {}\nhosts              {}\nnodes              {}\ndistinct programs  "
         "{}\n",
         graph.get_rank_count(), layout_.count_hosts(graph.get_rank_count()), node_count,
         graph.get_programs().size());
     for (const std::string& warning : result.warnings) {
-      fmt::print(stderr, "warning: {}\n", warning);
+      print_error("warning: {}\n", warning);
     }
     if (graph.get_communicator_count() == 0) {
-      fmt::print(stderr, "warning: the ranks do not communicate, so the fabric has no traffic\n");
+      print_error("warning: the ranks do not communicate, so the fabric has no traffic\n");
     } else if (!has_fabric_traffic(graph, layout_)) {
-      fmt::print(stderr,
-                 "warning: no collective leaves its host, nor any message, so the fabric has no "
-                 "traffic; a lower --gpus-per-host puts them on it\n");
+      print_error(
+          "warning: no collective leaves its host, nor any message, so the fabric has no "
+          "traffic; a lower --gpus-per-host puts them on it\n");
     }
     return ExitStatus::kSuccess;
   }
@@ -185,46 +196,31 @@ class ImportCommand : public Command {
     }
   }
 
-  // Beside the scenario, with a name that TOML can hold.
-  [[nodiscard]] std::filesystem::path make_graph_path() const {
-    std::string name = output_path_.extension() == ".toml" ? output_path_.stem().string()
-                                                           : output_path_.filename().string();
-    std::ranges::replace_if(
-        name, [](unsigned char character) { return std::iscntrl(character) != 0; }, '_');
-    return output_path_.parent_path() / (name + ".graph");
+  [[nodiscard]] std::set<std::filesystem::path> list_input_paths() const {
+    return format_ == "chakra" ? chakra::list_trace_paths(input_path_, chakra_options_)
+                               : std::set{input_path_};
   }
 
-  // Before the conversion, which can take long, and before any output is written.
-  void check_output_paths(const std::filesystem::path& graph_path) const {
-    const auto is_node_map = [&](const std::filesystem::path& path) {
-      return std::filesystem::absolute(path).lexically_normal() ==
-             std::filesystem::absolute(node_map_path_).lexically_normal();
-    };
-    if (!node_map_path_.empty() && (is_node_map(output_path_) || is_node_map(graph_path))) {
-      throw_option_error("--node-map", node_map_path_.string(), "it is another output file");
+  // Beside the scenario, with a name that TOML can hold.
+  static std::filesystem::path make_graph_path(const std::filesystem::path& scenario_path) {
+    std::string name = scenario_path.extension() == ".toml" ? scenario_path.stem().string()
+                                                            : scenario_path.filename().string();
+    std::ranges::replace_if(name, is_control_character, '_');
+    return scenario_path.parent_path() / (name + ".graph");
+  }
+
+  // A link in another directory and its target must both find the graph.
+  [[nodiscard]] std::string format_graph_reference(const std::filesystem::path& graph_path) const {
+    if (std::filesystem::equivalent(std::filesystem::absolute(output_path_).parent_path(),
+                                    std::filesystem::absolute(graph_path).parent_path())) {
+      return graph_path.filename().string();
     }
-    for (const auto& [option, path] : {std::pair{"--output", output_path_},
-                                       {"--output", graph_path},
-                                       {"--node-map", node_map_path_}}) {
-      if (path.empty()) {
-        continue;
-      }
-      std::error_code error;
-      if (std::filesystem::equivalent(input_path_, path, error)) {
-        throw_option_error(option, path.string(), "it is the workload file");
-      }
-      if (std::filesystem::equivalent(chakra_options_.group_path, path, error)) {
-        throw_option_error(option, path.string(), "it is the file of --groups");
-      }
-      if (!overwrites_ && std::filesystem::exists(std::filesystem::symlink_status(path, error))) {
-        throw InputError(fmt::format("{} exists; pass --overwrite to replace it", path.string()));
-      }
-      try {
-        resolve_replaceable_file(path);
-      } catch (const std::system_error& failure) {
-        throw InputError(failure.what());
-      }
+    std::string reference = std::filesystem::absolute(graph_path).string();
+    if (std::ranges::any_of(reference, is_control_character)) {
+      throw_option_error("--output", output_path_.string(),
+                         "the path of the link's target has a control character");
     }
+    return reference;
   }
 
   trace::ConvertedTrace convert_input() {
@@ -252,18 +248,6 @@ class ImportCommand : public Command {
     description_ = "Imported from a GOAL schedule.";
     return trace::convert_trace(
         trace::read_goal_file(input_path_, trace::kGoalTimeUnits.at(unit_index)), maps_nodes);
-  }
-
-  void write_output(const std::filesystem::path& path, std::string_view contents) const {
-    try {
-      if (overwrites_) {
-        replace_file(resolve_replaceable_file(path), contents);
-      } else {
-        create_file(path, contents);
-      }
-    } catch (const std::system_error& error) {
-      throw InputError(error.what());
-    }
   }
 
   std::string format_;

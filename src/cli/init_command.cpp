@@ -1,9 +1,9 @@
-#include <fmt/core.h>
 
 #include <system_error>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/terminal.hpp"
 #include "cli/command.hpp"
 
 namespace spray::cli {
@@ -92,7 +92,7 @@ class InitCommand : public Command {
     } catch (const std::system_error& error) {
       throw InputError(error.what());
     }
-    fmt::print("Wrote {0}. Run it with: spray run {0} --output results\n", path_.string());
+    print_output("Wrote {0}. Run it with: spray run {0} --output results\n", path_.string());
     return ExitStatus::kSuccess;
   }
 

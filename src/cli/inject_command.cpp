@@ -1,5 +1,5 @@
-#include <fmt/core.h>
 
+#include "base/terminal.hpp"
 #include "cli/cluster_options.hpp"
 #include "cluster/coordinator/client.hpp"
 #include "net/channel/authentication.hpp"
@@ -19,7 +19,8 @@ class InjectCommand : public Command {
   }
 
   ExitStatus execute() override {
-    fmt::print("{}", cluster::inject_fault(run_, cluster::load_secret(token_file_), assignments_));
+    print_output("{}",
+                 cluster::inject_fault(run_, cluster::load_secret(token_file_), assignments_));
     return ExitStatus::kSuccess;
   }
 

@@ -29,12 +29,9 @@ void handle_signal(int signal_number) {
 
 }  // namespace
 
-void ignore_closed_pipes() { std::signal(SIGPIPE, SIG_IGN); }
-
 const std::atomic<bool>& install_interrupt_handler() {
   std::signal(SIGINT, handle_signal);
   std::signal(SIGTERM, handle_signal);
-  ignore_closed_pipes();
   return is_interrupted;
 }
 

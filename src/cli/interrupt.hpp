@@ -4,9 +4,6 @@
 
 namespace spray::cli {
 
-// A run must outlive the reader of its log. install_interrupt_handler calls this too.
-void ignore_closed_pipes();
-
 // Makes SIGINT and SIGTERM set the returned flag. Another signal, a second or more after the
 // first, ends the process at once.
 const std::atomic<bool>& install_interrupt_handler();

@@ -10,9 +10,11 @@
 #include <cstdlib>
 #include <exception>
 #include <iostream>
+#include <sstream>
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
+#include "base/terminal.hpp"
 #include "base/timing_trace.hpp"
 #include "cli/command.hpp"
 #include "cli/manual.hpp"
@@ -74,7 +76,10 @@ ExitStatus execute_command_line(int argument_count, char** arguments) {
   try {
     parser.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
-    return parser.exit(error) == 0 ? ExitStatus::kSuccess : ExitStatus::kBadInput;
+    std::ostringstream message;
+    const int status = parser.exit(error, std::cout, message);
+    write_standard_error(message.str());
+    return status == 0 ? ExitStatus::kSuccess : ExitStatus::kBadInput;
   }
   for (const auto& [description, command] : get_commands()) {
     if (parser.got_subcommand(std::string(description.name))) {
@@ -83,13 +88,6 @@ ExitStatus execute_command_line(int argument_count, char** arguments) {
   }
   std::cerr << parser.help();
   return ExitStatus::kBadInput;
-}
-
-// A reader that has closed its pipe, as `head` does, has all that it asked for.
-void flush_standard_output() {
-  if (std::fflush(stdout) != 0 && errno != EPIPE) {
-    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
-  }
 }
 
 // Otherwise the next files that the program opens would receive its messages.
@@ -102,7 +100,7 @@ void reserve_standard_descriptors() {
 }
 
 int report_failure(std::string_view message, ExitStatus status) {
-  std::cerr << "spray: " << message << '\n';
+  print_error("spray: {}\n", message);
   return static_cast<int>(status);
 }
 
@@ -141,11 +139,12 @@ int main(int argument_count, char** arguments) {
   using spray::cli::report_failure;
   spray::cli::reserve_standard_descriptors();
   std::signal(SIGXFSZ, SIG_IGN);  // A write beyond RLIMIT_FSIZE then fails with EFBIG.
+  std::signal(SIGPIPE, SIG_IGN);  // A command must outlive the reader of its output.
   spray::restart_with_huge_pages(arguments);
   try {
     const spray::TimingTrace timing_trace;
     const ExitStatus status = spray::cli::execute_command_line(argument_count, arguments);
-    spray::cli::flush_standard_output();
+    spray::flush_standard_output();
     return static_cast<int>(status);
   } catch (const spray::InputError& error) {
     return report_failure(error.what(), ExitStatus::kBadInput);

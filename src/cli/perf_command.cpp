@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/error.hpp"
+#include "base/terminal.hpp"
 #include "cli/command.hpp"
 #include "host/perf/server.hpp"
 #include "host/perf/tables.hpp"
@@ -56,8 +57,8 @@ class PerfCommand : public Command {
       if (!listen_address_.empty()) {
         const auto [host, port] = cluster::parse_address(listen_address_, "--listen");
         TcpListener listener(host, std::to_string(port));
-        fmt::print("Waiting for a client on port {} of {}\n", listener.get_port(), host);
-        std::fflush(stdout);
+        print_output("Waiting for a client on port {} of {}\n", listener.get_port(), host);
+        flush_standard_output();
         run_server(listener.accept_stream());
       } else if (!server_address_.empty()) {
         const auto [host, port] = cluster::parse_address(server_address_, "--connect");
@@ -66,7 +67,7 @@ class PerfCommand : public Command {
         run_both_ends(table);
       }
     } catch (const perf::WriteError& error) {
-      fmt::print(stderr, "spray: {}\n", error.what());
+      print_error("spray: {}\n", error.what());
       return ExitStatus::kWriteFailed;
     } catch (const Error& error) {
       if (error.get_result() == SPRAY_ERROR_INVALID_ARGUMENT) {

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/terminal.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/local_run.hpp"
@@ -10,7 +11,6 @@
 #include "store/names.hpp"
 #include "store/run_store.hpp"
 #include "store/saved_scenario.hpp"
-#include "store/stored_run.hpp"
 
 namespace spray::cli {
 namespace {
@@ -72,8 +72,7 @@ class RunCommand : public Command {
     OpenMode mode = coordinator_options_ ? coordinator_options_->open_mode
                     : overwrites_        ? OpenMode::kOverwrite
                                          : OpenMode::kCreate;
-    store::check_inputs(output_directory_, store::list_result_names(model.scenario),
-                        scenario_options_.list_input_paths(scenario_text));
+    scenario_options_.check_run_inputs(output_directory_, model.scenario, scenario_text);
     if (runs_control_) {
       control_ = run_control(model.scenario, mode);
       mode = mode == OpenMode::kResume ? mode : OpenMode::kOverwrite;
@@ -89,7 +88,7 @@ class RunCommand : public Command {
       throw RunError(error.what());  // The control run has changed the directory already.
     }
     remove_control_run();
-    fmt::print("{}", result.result_table);
+    print_output("{}", result.result_table);
     return result.failed_write_count == 0 ? ExitStatus::kSuccess : ExitStatus::kWriteFailed;
   }
 
@@ -111,8 +110,9 @@ class RunCommand : public Command {
     const auto get_control_path = [&] {
       return lock_directory() / store::kControlDirectoryName / control_name;
     };
+    const store::RunOptions options{.mode = mode, .uses_workers = coordinator_options_.has_value()};
     if (mode == OpenMode::kResume &&
-        store::RunStore(scenario, lock_directory(), {mode}).get_earlier_failure_count()) {
+        store::RunStore(scenario, lock_directory(), options).get_earlier_failure_count()) {
       return std::nullopt;
     }
     Scenario control_scenario = report::make_control_scenario(scenario);
@@ -121,7 +121,7 @@ class RunCommand : public Command {
     bool has_overwritten_run = false;
     const auto prepare_output = [&] {
       if (mode != OpenMode::kResume) {
-        store::RunStore(scenario, lock_directory(), {mode}).prepare_files();
+        store::RunStore(scenario, lock_directory(), options).prepare_files();
         has_overwritten_run = mode == OpenMode::kOverwrite;
         remove_control_run();
       } else if (!resumes) {

@@ -1,14 +1,14 @@
 #include "cli/scenario_options.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
+#include "base/terminal.hpp"
 #include "cli/sweep_plan.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/parser.hpp"
 #include "scenario/text.hpp"
 #include "scenario/warnings.hpp"
+#include "store/stored_run.hpp"
 
 namespace spray::cli {
 
@@ -60,8 +60,12 @@ std::set<std::filesystem::path> ScenarioOptions::list_input_paths(std::string_vi
   return paths;
 }
 
-void print_warning(const std::string& warning) {
-  fmt::print(stderr, "spray: warning: {}\n", warning);
+void ScenarioOptions::check_run_inputs(const std::filesystem::path& output_directory,
+                                       const Scenario& scenario, std::string_view text) const {
+  store::check_run_inputs(output_directory, scenario, path,
+                          store::InputFiles(list_input_paths(text)));
 }
+
+void print_warning(const std::string& warning) { print_error("spray: warning: {}\n", warning); }
 
 }  // namespace spray::cli

@@ -31,6 +31,9 @@ struct ScenarioOptions {
   [[nodiscard]] std::vector<std::string> list_assignments() const;
   // The scenario file, whose content is `text`, and its list files.
   [[nodiscard]] std::set<std::filesystem::path> list_input_paths(std::string_view text) const;
+  // Throws InputError if a run of `scenario`, which is parsed from `text`, would replace one.
+  void check_run_inputs(const std::filesystem::path& output_directory, const Scenario& scenario,
+                        std::string_view text) const;
 
   std::filesystem::path path;
   std::vector<std::string> overrides;

@@ -1,4 +1,3 @@
-#include <fmt/core.h>
 #include <unistd.h>
 
 #include <array>
@@ -8,6 +7,7 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "base/terminal.hpp"
 #include "cli/cluster_options.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/local_run.hpp"
@@ -41,7 +41,8 @@ class ServeCommand : public Command {
   }
 
   ExitStatus execute() override {
-    const engine::Model model(scenario_options_.load_scenario());
+    const std::string scenario_text = scenario_options_.read_scenario_text();
+    const engine::Model model(scenario_options_.load_scenario(scenario_text));
     if (cluster_options_.expected_worker_count == 0) {
       cluster_options_.local_worker_count = std::max(cluster_options_.local_worker_count, 1U);
       if (cluster_options_.listen_address.empty()) {
@@ -57,6 +58,7 @@ class ServeCommand : public Command {
     if (output_directory_.empty()) {
       create_temporary_output_directory();
     }
+    scenario_options_.check_run_inputs(output_directory_, model.scenario, scenario_text);
     options.output_directory = output_directory_;
     options.make_client_service = [&](cluster::Network& network) {
       return serve::make_gateway(model.topology, options.worker_timeout,
@@ -68,7 +70,7 @@ class ServeCommand : public Command {
           gethostname(host_name.data(), HOST_NAME_MAX) == 0) {
         address.host = host_name.data();
       }
-      fmt::print("SPRAY_CLUSTER={}\n", cluster::format_address(address));
+      print_output("SPRAY_CLUSTER={}\n", cluster::format_address(address));
       static_cast<void>(std::fflush(stdout));
     };
     cluster::run_coordinator(model, options);

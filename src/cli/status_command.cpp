@@ -1,5 +1,5 @@
-#include <fmt/core.h>
 
+#include "base/terminal.hpp"
 #include "cli/cluster_options.hpp"
 #include "cluster/coordinator/client.hpp"
 #include "net/channel/authentication.hpp"
@@ -14,7 +14,7 @@ class StatusCommand : public Command {
   }
 
   ExitStatus execute() override {
-    fmt::print("{}", cluster::query_status(run_, cluster::load_secret(token_file_)));
+    print_output("{}", cluster::query_status(run_, cluster::load_secret(token_file_)));
     return ExitStatus::kSuccess;
   }
 

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "base/terminal.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/scenario_options.hpp"
@@ -74,7 +75,7 @@ class SweepCommand : public Command {
   }
 
   [[nodiscard]] ExitStatus print_results(const std::optional<std::string>& stop_reason) const {
-    fmt::print("{}", format_sweep_table(sweep_));
+    print_output("{}", format_sweep_table(sweep_));
     print_run_errors(sweep_);
     ExitStatus status = ExitStatus::kSuccess;
     for (const sweep::SweepRun& run : sweep_.runs) {

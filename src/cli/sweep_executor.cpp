@@ -1,12 +1,11 @@
 #include "cli/sweep_executor.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <mutex>
 #include <system_error>
 #include <thread>
 
+#include "base/terminal.hpp"
 #include "cli/local_run.hpp"
 #include "sim/engine/estimate.hpp"
 #include "store/run_store.hpp"
@@ -147,7 +146,7 @@ void SweepExecutor::execute_run(const sweep::Sweep& sweep, sweep::SweepRun& run,
 void print_run_errors(const sweep::Sweep& sweep) {
   for (const sweep::SweepRun& run : sweep.runs) {
     if (!run.error.empty()) {
-      fmt::print(stderr, "spray: {}: {}\n", run.name, run.error);
+      print_error("spray: {}: {}\n", run.name, run.error);
     }
   }
 }

@@ -110,9 +110,10 @@ void check_swept_values(const SweepPlan& plan, const SweepPoint& point, Document
   std::vector<std::string> locations;
   std::vector<std::size_t> node_counts;  // That each assignment has set.
   for (std::size_t index = 0; index < assignments.size(); ++index) {
-    apply_assignment(document, assignments[index],
-                     locations.emplace_back(
-                         fmt::format("--set {} (argument {})", assignments[index], index + 1)));
+    apply_assignment(
+        document, assignments[index],
+        locations.emplace_back(fmt::format(
+            "{} (argument {})", format_override_location(assignments[index]), index + 1)));
     node_counts.push_back(count_nodes(document, locations.back()));
     for (std::size_t key = 0; key < plan.swept_keys.size(); ++key) {
       const std::size_t swept_index = plan.swept_indices[key];

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/files.hpp"
+#include "base/terminal.hpp"
 #include "cli/local_run.hpp"
 #include "cli/scenario_options.hpp"
 #include "report/packet_trace.hpp"
@@ -64,8 +65,8 @@ class TraceCommand : public Command {
 
     record_trace(model, trace);
     replace_file(target_path, trace.format_json());
-    fmt::print("Wrote {} hop events to {}. Open it at https://ui.perfetto.dev\n",
-               trace.get_event_count(), output_path_.string());
+    print_output("Wrote {} hop events to {}. Open it at https://ui.perfetto.dev\n",
+                 trace.get_event_count(), output_path_.string());
     return ExitStatus::kSuccess;
   }
 

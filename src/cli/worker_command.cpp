@@ -5,7 +5,6 @@
 #include <cstdlib>
 
 #include "cli/cluster_options.hpp"
-#include "cli/interrupt.hpp"
 #include "cli/scenario_options.hpp"
 #include "cluster/system/heap.hpp"
 #include "cluster/system/process.hpp"
@@ -61,7 +60,6 @@ class WorkerCommand : public Command {
     options_.secret = cluster::load_secret(token_file_);
     options_.join_timeout =
         parse_wall_duration("--join-timeout", join_timeout_, options_.join_timeout);
-    ignore_closed_pipes();
     if (getpid() == 1) {  // Process 1 of a container ignores a signal that has no handler.
       std::signal(SIGTERM, [](int) { std::_Exit(static_cast<int>(ExitStatus::kRunFailed)); });
     }

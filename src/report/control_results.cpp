@@ -28,10 +28,12 @@ ControlResults read_control_results(const AnchoredPath& output_directory) {
   ControlResults results;
   for (const Json& step : summary.at("steps")) {
     results.slowest_times.push_back(parse_time_json(step.at("slowest_ns")));
-    const Picoseconds end_time =
-        parse_time_json(step.at("start_ns")) + std::max(results.slowest_times.back(), {});
-    results.job_time =
-        step.at("failed_writes") != 0 ? kNever : std::max(results.job_time, end_time);
+    if (step.at("failed_writes") != 0) {
+      results.job_time = kNever;
+    } else if (!step.at("slowest_ns").is_null()) {  // As in RunResults::compute_job_time.
+      results.job_time = std::max(
+          results.job_time, parse_time_json(step.at("start_ns")) + results.slowest_times.back());
+    }
   }
   for (const Json& fault : summary.at("faults")) {
     const Json& pace = fault.at("pace");

@@ -8,7 +8,7 @@
 namespace spray::report {
 
 bool has_node_rows(const workload::TrafficPlan& plan, std::uint32_t step) {
-  return plan.get_node_instance_count() * (step + std::uint64_t{1}) <= metrics::kDefaultMaxRowCount;
+  return plan.count_graph_nodes(step + 1) <= metrics::kDefaultMaxRowCount;
 }
 
 std::string format_node_rows(const workload::TrafficPlan& plan, std::uint32_t step,

@@ -15,6 +15,7 @@
 #include "report/promises.hpp"
 #include "scenario/names.hpp"
 #include "scenario/writer.hpp"
+#include "store/summary_checksums.hpp"
 
 namespace spray::report {
 namespace {
@@ -244,7 +245,8 @@ std::string format_summary_json(const RunSummary& summary) {
 
 void append_run_json(std::string& summary_text, const RunCost& cost,
                      std::uint64_t scenario_checksum,
-                     const std::map<std::string, store::Fingerprint>& row_files) {
+                     const std::map<std::string, store::Fingerprint>& row_files,
+                     std::span<const store::OutputFile> other_files) {
   Json sizes;
   Json checksums;
   for (const auto& [name, fingerprint] : row_files) {
@@ -257,6 +259,7 @@ void append_run_json(std::string& summary_text, const RunCost& cost,
                      {"injected_faults", cost.injected_fault_count},
                      {"csv_bytes", sizes},
                      {"csv_checksums", checksums},
+                     {"checksums", store::make_checksums_json(other_files)},
                      {"wall_seconds", cost.wall_seconds},
                      {"workers", cost.worker_count},
                      {"restarts", cost.restart_count},
@@ -266,6 +269,7 @@ void append_run_json(std::string& summary_text, const RunCost& cost,
   }
   summary_text.resize(summary_text.rfind('\n'));
   summary_text += ',' + document.dump(2).substr(1) + '\n';
+  store::insert_summary_checksum(summary_text);
 }
 
 }  // namespace spray::report

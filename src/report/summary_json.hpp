@@ -23,7 +23,8 @@ inline constexpr std::array kTierNames{"leaf_uplink", "spine", "leaf_downlink", 
 std::string format_summary_json(const RunSummary& summary);
 void append_run_json(std::string& summary_text, const RunCost& cost,
                      std::uint64_t scenario_checksum,
-                     const std::map<std::string, store::Fingerprint>& row_files);
+                     const std::map<std::string, store::Fingerprint>& row_files,
+                     std::span<const store::OutputFile> other_files);
 
 // Its parts, which the report shares. The totals are the keys whose size is bounded, without `run`.
 Json make_totals_json(const RunSummary& summary);

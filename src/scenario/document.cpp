@@ -33,6 +33,7 @@ namespace {
 using Kind = DocumentNode::Kind;
 
 constexpr std::size_t kMaxKeyPartCount = 256;
+constexpr std::size_t kMaxKeySize = 100;  // Each element of an array has a copy of its key.
 
 // Their values are text, which stays as typed even if it reads as a number or a date.
 constexpr auto kTextKeys = make_names("name", "after", "file");
@@ -53,12 +54,20 @@ std::string format_scalar(const toml::node& node) {
   return "<date or time>";
 }
 
+void check_key_size(std::string_view key, const std::string& location) {
+  if (key.size() > kMaxKeySize) {
+    throw InputError(fmt::format("{}: unknown key {}, above the limit of {} bytes", location,
+                                 quote_text(key), kMaxKeySize));
+  }
+}
+
 DocumentNode convert_node(const toml::node& source, std::string_view key, TomlSource& text,
                           const std::string& location, bool has_line_numbers) {
   DocumentNode node;
   node.key = convert_to_lowercase(key);
   node.location =
       has_line_numbers ? fmt::format("{}:{}", location, source.source().begin.line) : location;
+  check_key_size(key, node.location);
   if (const toml::table* table = source.as_table()) {
     for (const auto& [child_key, child] : *table) {
       node.children.push_back(convert_node(child, child_key, text, location, has_line_numbers));
@@ -85,6 +94,7 @@ DocumentNode make_node(Kind kind, std::string_view key, const std::string& locat
 
 // A shell removes quotes, so text that is not a TOML value is a string or an array of strings.
 DocumentNode parse_value(std::string_view text, std::string_view key, const std::string& location) {
+  check_key_size(key, location);
   check_key_depth(text, location);
   const std::string document = fmt::format("value = {}", text);
   TomlSource source(document);
@@ -161,6 +171,12 @@ DocumentNode parse_document(std::string_view text, const std::string& file_name,
     }
   }
   return root;
+}
+
+std::string format_override_location(std::string_view assignment) {
+  constexpr std::size_t kMaxSize = 200;  // Each node of the value has a copy.
+  return fmt::format("--set {}{}", assignment.substr(0, kMaxSize),
+                     assignment.size() > kMaxSize ? "..." : "");
 }
 
 void apply_assignment(DocumentNode& root, std::string_view assignment,

@@ -29,6 +29,9 @@ struct DocumentNode {
 DocumentNode parse_document(std::string_view text, const std::string& file_name,
                             std::span<const std::string_view> block_keys);
 
+// The location of the nodes that --set `assignment` creates.
+std::string format_override_location(std::string_view assignment);
+
 // Applies `assignment`, such as "traffic.0.size=1MiB", to `root`. An index may be left out if the
 // array has one table, and the index after the last appends a table. An empty value removes the
 // key or table. `location` names the assignment in messages.

@@ -88,8 +88,18 @@ void parse_kind_parameters(const TableReader& table, const FabricConfig& fabric,
   }
 }
 
+// A process draws faults until the job's last step, and the resolved scenario lists them.
+Picoseconds get_job_end_time(const JobConfig& job) {
+  return job.start_time + job.step_count * job.get_min_step_interval();
+}
+
+Picoseconds get_max_start_time(const JobConfig& job) {
+  return std::max(kMaxRunTime, get_job_end_time(job));
+}
+
 // Reads the keys that both kinds of table have, apart from the coordinates.
-Fault parse_common_keys(const TableReader& table, const FabricConfig& fabric, FaultTarget target) {
+Fault parse_common_keys(const TableReader& table, const Scenario& scenario, FaultTarget target) {
+  const FabricConfig& fabric = scenario.fabric;
   Fault fault;
   fault.target = target;
   fault.has_pod = has_pod_coordinate(target, fabric);
@@ -105,7 +115,7 @@ Fault parse_common_keys(const TableReader& table, const FabricConfig& fabric, Fa
                       "applies only to targets fabric-link, nic-link and nic, and to core-link");
   }
   table.read_boolean("silent", fault.is_silent);
-  table.read_duration("at", fault.start, 0ns, kMaxRunTime);
+  table.read_duration("at", fault.start, 0ns, get_max_start_time(scenario.job));
   parse_kind_parameters(table, fabric, fault);
   return fault;
 }
@@ -159,7 +169,7 @@ void FaultParser::add_incident(const Incident& incident, const TableReader& tabl
 void FaultParser::add_fault(const ValueReader& value) {
   const TableReader table(value, make_fault_keys("count", "duration", "stagger", "batch_size"));
   const TargetSet targets(table, *topology_);
-  Fault prototype = parse_common_keys(table, scenario_->fabric, targets.get_target());
+  Fault prototype = parse_common_keys(table, *scenario_, targets.get_target());
   if (const auto duration = table.find_value("duration");
       duration && !duration->is_word("forever")) {
     prototype.end = prototype.start + duration->read_duration(kMinDuration, kMaxRunTime);
@@ -187,7 +197,7 @@ void FaultParser::add_fault(const ValueReader& value) {
       prototype.start += stagger;
       prototype.end = prototype.end == kNever ? kNever : prototype.end + stagger;
     }
-    if (prototype.start > kMaxRunTime) {
+    if (prototype.start > get_max_start_time(scenario_->job)) {
       table.throw_error("stagger", fmt::format("the last of {} targets would start after {} days",
                                                indices.size(), kMaxRunTime / 24h));
     }
@@ -200,7 +210,7 @@ void FaultParser::add_fault(const ValueReader& value) {
 void FaultParser::add_process(const ValueReader& value) {
   const TableReader table(value, make_fault_keys("per_hour", "repair_time", "until"));
   const auto targets = std::make_shared<const TargetSet>(table, *topology_);
-  const Fault prototype = parse_common_keys(table, scenario_->fabric, targets->get_target());
+  const Fault prototype = parse_common_keys(table, *scenario_, targets->get_target());
   const double rate_per_hour = table.require_value("per_hour").read_number(0.0, kMaxRatePerHour);
   const auto [low, high] = table.require_value("repair_time").read_bounds();
   DurationRange repair_time{.min = low.read_duration(kMinDuration, kMaxRunTime)};
@@ -212,8 +222,7 @@ void FaultParser::add_process(const ValueReader& value) {
                       "set it to a time after the job's end");
   }
   const JobConfig& job = scenario_->job;
-  Picoseconds end_time =
-      streamed_duration_.value_or(job.start_time + job.step_count * job.get_min_step_interval());
+  Picoseconds end_time = streamed_duration_.value_or(get_job_end_time(job));
   table.read_duration("until", end_time, 0ns, kMaxRunTime);
   if (end_time <= prototype.start && (!streamed_duration_ || table.find_value("until"))) {
     table.throw_error("until", fmt::format(R"(must be later than "at"; the default is {})",

@@ -53,6 +53,8 @@ class FaultProcess {
 
   FaultProcess(Parameters parameters, DrawStream stream);
 
+  [[nodiscard]] const Parameters& get_parameters() const { return parameters_; }
+
   // Of the remaining incidents.
   [[nodiscard]] double get_expected_count() const;
 

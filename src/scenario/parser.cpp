@@ -205,7 +205,7 @@ DocumentNode parse_scenario_document(std::string_view text,
                                      const std::filesystem::path& path) {
   DocumentNode document = parse_document(text, path.string(), kBlockKeys);
   for (const std::string& assignment : overrides) {
-    apply_assignment(document, assignment, "--set " + assignment);
+    apply_assignment(document, assignment, format_override_location(assignment));
   }
   return document;
 }

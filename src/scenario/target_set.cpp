@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <bit>
+#include <algorithm>
 
 #include "scenario/fault_keys.hpp"
 #include "scenario/quantity.hpp"
@@ -52,7 +52,7 @@ TargetSet::TargetSet(const TableReader& table, const Topology& topology)
     refuse_key("index");
   }
   if (target_ == FaultTarget::kNicLink && fabric.nic_ports == NicPorts::kOnePlane) {
-    restrict_to_cabled_ports(table, topology);
+    restrict_to_cabled_ports(table, fabric);
   }
 }
 
@@ -88,24 +88,29 @@ void TargetSet::add_axis(const TableReader& table, std::string_view key,
   has_range_ = true;
 }
 
-void TargetSet::restrict_to_cabled_ports(const TableReader& table, const Topology& topology) {
-  const Axis& nics = axes_.front();
-  const Axis& planes = axes_.back();
-  for (NicId nic = nics.first; nic < nics.first + nics.count; ++nic) {
-    const auto plane =
-        static_cast<std::uint32_t>(std::countr_zero(topology.get_location(nic).plane_mask));
-    if (plane >= planes.first && plane < planes.first + planes.count) {
-      cabled_ports_.push_back({nic, plane});
-    }
-  }
-  if (cabled_ports_.empty()) {
+void TargetSet::restrict_to_cabled_ports(const TableReader& table, const FabricConfig& fabric) {
+  nics_per_host_ = fabric.nics_per_host;
+  plane_count_ = fabric.plane_count;
+  if (get_size() == 0) {
     table.throw_error("plane", "with nic_ports one-plane, no such NIC has a port in this plane");
   }
 }
 
+// The NICs of a host take the planes in turn.
+std::uint32_t TargetSet::count_cabled_ports(NicId nic) const {
+  const Axis& planes = axes_.back();
+  const auto count_in_host = [&](std::uint32_t nic_count) {
+    return nic_count / plane_count_ * planes.count +
+           std::clamp(nic_count % plane_count_, planes.first, planes.first + planes.count) -
+           planes.first;
+  };
+  return nic / nics_per_host_ * count_in_host(nics_per_host_) + count_in_host(nic % nics_per_host_);
+}
+
 std::uint64_t TargetSet::get_size() const {
-  if (!cabled_ports_.empty()) {
-    return cabled_ports_.size();
+  if (nics_per_host_ != 0) {
+    const Axis& nics = axes_.front();
+    return count_cabled_ports(nics.first + nics.count) - count_cabled_ports(nics.first);
   }
   std::uint64_t size = 1;
   for (const Axis& axis : axes_) {
@@ -115,9 +120,14 @@ std::uint64_t TargetSet::get_size() const {
 }
 
 std::uint32_t TargetSet::assign_target(std::uint64_t index, Fault& fault) const {
-  if (!cabled_ports_.empty()) {
-    fault.nic = cabled_ports_[index].nic;
-    fault.plane = cabled_ports_[index].plane;
+  if (nics_per_host_ != 0) {
+    const Axis& planes = axes_.back();
+    const std::uint32_t host_port_count = count_cabled_ports(nics_per_host_);
+    const auto port = static_cast<std::uint32_t>(count_cabled_ports(axes_.front().first) + index);
+    const std::uint32_t host_port = port % host_port_count;
+    fault.plane = planes.first + host_port % planes.count;
+    fault.nic = port / host_port_count * nics_per_host_ + host_port / planes.count * plane_count_ +
+                fault.plane;
     return 1;
   }
   for (const Axis& axis : axes_) {

@@ -32,23 +32,22 @@ class TargetSet {
     std::uint32_t count;
   };
 
-  struct Port {
-    NicId nic;
-    std::uint32_t plane;
-  };
-
   void parse_target(const TableReader& table);
   // `count` is the number of values that the fabric has.
   void add_axis(const TableReader& table, std::string_view key, std::uint32_t Fault::*member,
                 std::uint32_t count);
-  void restrict_to_cabled_ports(const TableReader& table, const Topology& topology);
+  void restrict_to_cabled_ports(const TableReader& table, const FabricConfig& fabric);
+  // The selected ports of the one-plane NICs below `nic`, also of those before the selected NICs.
+  [[nodiscard]] std::uint32_t count_cabled_ports(NicId nic) const;
 
   FaultTarget target_ = FaultTarget::kFabricLink;
   std::uint32_t spine_count_;
   std::uint32_t lane_count_ = 0;  // Of a transceiver, whose spine axis counts groups of lanes.
   bool has_range_ = false;
   std::vector<Axis> axes_;
-  std::vector<Port> cabled_ports_;  // Replaces axes_ for the links of one-plane NICs.
+  // Only for the links of one-plane NICs.
+  std::uint32_t nics_per_host_ = 0;
+  std::uint32_t plane_count_ = 0;
 };
 
 }  // namespace spray

@@ -10,7 +10,7 @@
 namespace spray {
 namespace {
 
-constexpr std::size_t kMaxPeriodsPerLine = 256;
+constexpr std::size_t kMaxPeriodCount = 256;
 
 // `text` starts with a quote. The library stops at an unterminated string, so its length is free.
 std::size_t get_string_length(std::string_view text) {
@@ -30,7 +30,8 @@ std::size_t get_string_length(std::string_view text) {
 }  // namespace
 
 void check_key_depth(std::string_view text, const std::string& file_name) {
-  std::size_t period_count = 0;
+  std::uint16_t period_count = 0;
+  std::vector<std::uint16_t> outer_counts;  // At each open bracket or brace.
   for (std::size_t offset = 0; offset < text.size();) {
     const char character = text[offset];
     if (character == '"' || character == '\'') {
@@ -38,11 +39,19 @@ void check_key_depth(std::string_view text, const std::string& file_name) {
     } else if (character == '#') {
       offset = text.find('\n', offset);
     } else {
-      period_count = character == '\n' ? 0 : period_count + (character == '.' ? 1 : 0);
-      if (period_count > kMaxPeriodsPerLine) {
+      if (character == '.') {
+        ++period_count;
+      } else if (character == '[' || character == '{') {
+        outer_counts.push_back(period_count);
+      } else if (character == ']' || character == '}') {
+        outer_counts.resize(std::max<std::size_t>(outer_counts.size(), 1) - 1);
+      } else if (character == ',' || character == '\n') {
+        period_count = outer_counts.empty() ? 0 : outer_counts.back();
+      }
+      if (period_count > kMaxPeriodCount) {
         throw InputError(
-            fmt::format("{}:{}: line has more than {} periods outside strings", file_name,
-                        1 + std::ranges::count(text.substr(0, offset), '\n'), kMaxPeriodsPerLine));
+            fmt::format("{}:{}: a key and those around it have more than {} periods", file_name,
+                        1 + std::ranges::count(text.substr(0, offset), '\n'), kMaxPeriodCount));
       }
       ++offset;
     }

@@ -9,7 +9,7 @@
 // What the TOML library does not tell about a document's text.
 namespace spray {
 
-// Throws InputError if a line has too many periods outside its strings and comments. The library
+// Throws InputError if a key and the keys that enclose it have too many periods. The library
 // recurses once for each part of a dotted key, with no limit of its own.
 void check_key_depth(std::string_view text, const std::string& file_name);
 

@@ -1,5 +1,5 @@
 spray_add_library(store spray_scenario spray::json)
-target_link_libraries(spray_store PRIVATE spray::xxhash)
+target_link_libraries(spray_store PRIVATE spray::xxhash spray_workload)
 spray_optimize_for_build_time(spray_store)
 
 # This hashes gigabytes of rows in a large run.

@@ -63,6 +63,17 @@ void check_write_access(const AnchoredPath& directory) {
   }
 }
 
+void check_cluster_owner(const AnchoredPath& directory, bool keeps_files) {
+  const AnchoredPath path = directory / kClusterDirectoryName;
+  const auto is_removed = [](const std::string& name) {
+    return is_cluster_file_name(name) || name == kStateDirectoryName;
+  };
+  if (get_entry_type(path) == EntryType::kDirectory &&
+      (keeps_files || !std::ranges::all_of(list_directory(path), is_removed))) {
+    create_private_directory(path);
+  }
+}
+
 void remove_local_images(const AnchoredPath& directory, std::span<const std::uint64_t> run_ids) {
   const AnchoredPath path = directory / kClusterDirectoryName / kStateDirectoryName;
   const bool is_private =
@@ -86,6 +97,10 @@ void remove_local_images(const AnchoredPath& directory, std::span<const std::uin
       remove_entry(directory / name);
     }
   }
+}
+
+void remove_progress(const AnchoredPath& directory) {
+  remove_entry(directory / kClusterDirectoryName / kProgressName);
 }
 
 void remove_cluster_files(Directory& directory, bool is_recorded) {

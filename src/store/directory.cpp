@@ -5,11 +5,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstdio>
 #include <system_error>
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/terminal.hpp"
 
 namespace spray::store {
 
@@ -123,9 +123,8 @@ void Directory::keep_file(const std::string& name, const std::string& kept_name)
     rename_file(path, new_path);
   }
   sync_directory(new_path.get_parent());
-  const std::string line = fmt::format("spray: {} does not match the record, and is kept as {}\n",
-                                       path.to_string(), new_path.to_string());
-  static_cast<void>(std::fputs(line.c_str(), stderr));
+  print_error("spray: {} does not match the record, and is kept as {}\n", path.to_string(),
+              new_path.to_string());
 }
 
 bool Directory::is_deletable(const std::string& name) const {

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "base/archive.hpp"
@@ -159,6 +160,13 @@ bool contradicts_summary(const AnchoredPath& directory, const std::string& name,
 
 }  // namespace
 
+bool predates_records(const json& summary) {
+  return !summary.is_null() && summary["run"].is_object() &&
+         !summary["run"].contains("csv_checksums") &&
+         std::ranges::count(std::array{"0.1.0", "0.2.0", "0.3.0"},
+                            summary["run"].value("version", "0.1.0")) != 0;
+}
+
 std::vector<std::string> infer_run_files(const AnchoredPath& directory, const json& summary) {
   const std::string text = read_scenario_text(directory);
   std::vector<std::string> names = list_saved_scenario_files(text);
@@ -168,6 +176,10 @@ std::vector<std::string> infer_run_files(const AnchoredPath& directory, const js
   names.insert(names.begin(), {kSummaryName, kReportName, kSuspectsName, kThroughputName});
   if (text.find("\nwrites = false\n") == std::string::npos) {
     names.insert(names.begin() + 1, kWritesName);
+  }
+  if (text.find("\nwatch_links = ") != std::string::npos ||
+      text.find("\n[[output.watch_links]]") != std::string::npos) {
+    names.insert(names.begin() + 1, kLinksName);
   }
   if (text.find("\npattern = \"graph\"\n") != std::string::npos) {
     names.insert(names.begin() + 1, kIterationsName);

@@ -12,6 +12,9 @@
 // authorizes a deletion. `summary` is the directory's summary.json, or null.
 namespace spray::store {
 
+// Whether a release before 0.4.0 wrote `summary`.
+bool predates_records(const nlohmann::json& summary);
+
 // The names that the run there has written, or would write. None if nothing shows a run.
 std::vector<std::string> infer_run_files(const AnchoredPath& directory,
                                          const nlohmann::json& summary);

@@ -11,6 +11,7 @@
 #include "base/files.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
+#include "sim/workload/traffic_plan.hpp"
 #include "store/names.hpp"
 #include "store/saved_scenario.hpp"
 
@@ -78,15 +79,17 @@ std::uint64_t sum_placed_sizes(const AnchoredPath& path) {
   return size;
 }
 
-// Returns nothing if another program has changed the format. The last line may be truncated.
-std::optional<PlacementTotals> read_placement_totals(const AnchoredPath& path) {
+// Counts the bytes from `min_time_ns` on. Returns nothing if another program has changed the
+// format. The last line may be truncated.
+std::optional<PlacementTotals> read_placement_totals(const AnchoredPath& path,
+                                                     std::uint64_t min_time_ns = 0) {
   PlacementTotals totals;
   bool has_released_format = true;
   bool is_truncated = false;
   visit_lines(path, [&](std::string_view line) {
     has_released_format = has_released_format && !is_truncated;
     if (const auto [time_ns, nic, size] = parse_fields<3>(line); time_ns && nic && size) {
-      totals[*nic].add_placement(*size, *time_ns);
+      totals[*nic].add_placement(*time_ns < min_time_ns ? 0 : *size, *time_ns);
     } else if (line != "time_ns,nic,bytes") {
       is_truncated = true;
       has_released_format =
@@ -119,6 +122,92 @@ PlacementTotals read_write_bounds(const AnchoredPath& path, const OutputConfig& 
   return bounds;
 }
 
+// The sizes of the non-empty writes to `nic`, in descending order.
+std::vector<std::uint64_t> list_incoming_sizes(const workload::TrafficPlan& plan,
+                                               std::uint32_t step, NicId nic) {
+  std::vector<std::uint64_t> sizes(plan.get_incoming_count(nic));
+  for (std::uint32_t index = 0; index < sizes.size(); ++index) {
+    sizes[index] = plan.get_incoming_write(step, nic, index).size;
+  }
+  std::erase(sizes, 0);
+  std::ranges::sort(sizes, std::greater{});
+  return sizes;
+}
+
+// The lower bounds that the scenario gives: a step has placed all of its writes but as many as have
+// failed, which may be the largest ones.
+PlacementTotals compute_planned_bounds(const Scenario& scenario, const nlohmann::json& steps) {
+  const Topology topology(scenario.fabric);
+  const workload::TrafficPlan plan(scenario, topology);
+  PlacementTotals bounds;
+  for (auto step = static_cast<std::uint32_t>(steps.size()); step-- != 0;) {
+    const std::uint64_t failed_count = steps[step].at("failed_writes");
+    const std::uint64_t start_ns = steps[step].at("start_ns");
+    for (const NicId nic : scenario.output.watched_nics) {
+      const std::vector<std::uint64_t> sizes = list_incoming_sizes(plan, step, nic);
+      for (std::uint64_t index = failed_count; index < sizes.size(); ++index) {
+        bounds[nic].add_placement(sizes[index], start_ns);
+      }
+    }
+    // summary.json has the bytes of all NICs, and one placement gives their time.
+    std::uint64_t write_count = 0;
+    for (NicId nic = 0; nic < scenario.fabric.get_nic_count() && !bounds.contains(kAllNicsKey);
+         ++nic) {
+      write_count += list_incoming_sizes(plan, step, nic).size();
+      if (write_count > failed_count) {
+        bounds[kAllNicsKey].add_placement(1, start_ns);
+      }
+    }
+  }
+  return bounds;
+}
+
+struct ReportedStep {
+  std::uint64_t start_ns = 0;
+  PlacementTotals bounds;  // Of the rows that end after `start_ns`.
+};
+
+// report.html has the placed bytes, failed writes included, of the first four steps and the
+// slowest, and of their busiest receivers. Returns the last of those steps that placed any. It has
+// no bounds if the file is missing, damaged or another run's.
+ReportedStep read_last_reported_step(const AnchoredPath& path, const nlohmann::json& summary,
+                                     const OutputConfig& output) try {
+  constexpr std::string_view kStartTag = R"(<script id="data" type="application/json">)";
+  std::string page = read_regular_file(path);
+  page.erase(0, page.find(kStartTag)).erase(0, kStartTag.size());
+  const auto data = nlohmann::json::parse(page.substr(0, page.find("</script>")));
+  ReportedStep step;
+  if (data.at("digest") != summary.at("digest") || data.at("packets") != summary.at("packets")) {
+    return step;
+  }
+  for (const nlohmann::json& detail : data.at("step_details")) {
+    if (detail.at("placed_bytes") == 0) {
+      continue;
+    }
+    step = {detail.at("start_ns"), {}};
+    step.bounds[kAllNicsKey].size = detail.at("placed_bytes");
+    for (const nlohmann::json& receiver : detail.at("receivers")) {
+      if (const NicId nic = receiver.at("nic");
+          std::ranges::binary_search(output.watched_nics, nic)) {
+        step.bounds[nic].size = receiver.at("bytes");
+      }
+    }
+  }
+  return step;
+} catch (const nlohmann::json::exception&) {
+  return {};
+}
+
+// `max_offset_ns` is the latest time that a row covers, after its own.
+bool violates_bounds(PlacementTotals totals, const PlacementTotals& bounds,
+                     std::uint64_t max_offset_ns) {
+  return std::ranges::any_of(bounds, [&](const auto& bound) {
+    const PlacementTotal& total = totals[bound.first];
+    return total.size < bound.second.size ||
+           total.last_time_ns + max_offset_ns < bound.second.last_time_ns;
+  });
+}
+
 }  // namespace
 
 bool has_wrong_write_count(const AnchoredPath& directory, const nlohmann::json& summary) {
@@ -146,18 +235,18 @@ bool lacks_throughput_rows(const AnchoredPath& directory, const nlohmann::json& 
   if (output.watches_all_nics && watched_size < (*totals)[kAllNicsKey].size) {
     return true;
   }
-  if (summary["writes"].at("csv_rows") == 0) {
-    return false;
-  }
-  // The latest time that a row covers, after its own. Both are rounded down to nanoseconds.
+  // A row's time and a placement's are both rounded down to nanoseconds.
   const auto bin = std::chrono::ceil<std::chrono::nanoseconds>(output.bin);
   const std::uint64_t max_offset_ns = bin.count() - (bin == output.bin ? 1 : 0);
-  return std::ranges::any_of(
-      read_write_bounds(directory / kWritesName, output), [&](const auto& bound) {
-        const PlacementTotal& total = (*totals)[bound.first];
-        return total.size < bound.second.size ||
-               total.last_time_ns + max_offset_ns < bound.second.last_time_ns;
-      });
+  const ReportedStep step = read_last_reported_step(directory / kReportName, summary, output);
+  const auto step_totals = read_placement_totals(
+      directory / kThroughputName, step.start_ns - std::min(step.start_ns, max_offset_ns));
+  return violates_bounds(step_totals.value_or(PlacementTotals{}), step.bounds, max_offset_ns) ||
+         violates_bounds(*totals, compute_planned_bounds(*scenario, summary.at("steps")),
+                         max_offset_ns) ||
+         (summary["writes"].at("csv_rows") != 0 &&
+          violates_bounds(*totals, read_write_bounds(directory / kWritesName, output),
+                          max_offset_ns));
 }
 
 }  // namespace spray::store

@@ -11,7 +11,8 @@ namespace spray::store {
 // Whether writes.csv has another number of rows than `summary` counts.
 bool has_wrong_write_count(const AnchoredPath& directory, const nlohmann::json& summary);
 
-// Whether `summary`, writes.csv or the file's own `all` rows prove that throughput.csv lacks rows.
+// Whether `summary`, the scenario, writes.csv, report.html or the file's own `all` rows prove that
+// throughput.csv lacks rows.
 bool lacks_throughput_rows(const AnchoredPath& directory, const nlohmann::json& summary);
 
 }  // namespace spray::store

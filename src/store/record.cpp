@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <type_traits>
 
@@ -49,6 +50,7 @@ template <typename RecordType, typename Visitor>
 void visit_plain_members(RecordType& record, Visitor visit) {
   visit("is_served", record.is_served);
   visit("is_sweep_run", record.is_sweep_run);
+  visit("job_checksum", record.job_checksum);
   visit("run_count", record.run_count);
   visit("tabulated_runs", record.tabulated_runs);
   visit("deferred_runs", record.deferred_runs);
@@ -91,6 +93,13 @@ Fault parse_fault_json(const json& object) {
 
 std::string compute_document_checksum(const json& document) {
   return format_checksum(compute_fingerprint(document.dump()).checksum);
+}
+
+bool exceeds_depth(const json& value, int max_depth) {
+  return value.is_structured() &&
+         (max_depth == 0 || std::any_of(value.begin(), value.end(), [&](const json& child) {
+            return exceeds_depth(child, max_depth - 1);
+          }));
 }
 
 Record parse_record_json(const json& document) {
@@ -141,10 +150,11 @@ std::string encode_record(const Record& record) {
 
 std::optional<Record> decode_record(std::string_view text) {
   try {
-    // Deeper values are dropped, because json::dump recurses.
-    constexpr int kMaxDepth = 16;
-    json document = json::parse(
-        text, [](int depth, json::parse_event_t, const json&) { return depth <= kMaxDepth; });
+    json document = json::parse(text);
+    constexpr int kMaxDepth = 16;  // json::dump recurses.
+    if (exceeds_depth(document, kMaxDepth)) {
+      return std::nullopt;
+    }
     const std::uint32_t version = document.at("format_version");
     const std::string checksum = document.at("checksum");
     document.erase("checksum");

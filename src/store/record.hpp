@@ -30,6 +30,7 @@ struct Record {
   bool is_sweep_run = false;
 
   // Of a sweep. Indices are those of runs.
+  std::string job_checksum;  // See SweepOptions. Empty for `spray sweep`, and before 0.5.0.
   std::size_t run_count = 0;
   std::set<std::size_t> tabulated_runs;  // The tables have their results.
   std::set<std::size_t> deferred_runs;   // A resume starts them last.

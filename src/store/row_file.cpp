@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "store/cut_rows.hpp"
 
 namespace spray::store {
 
@@ -15,7 +16,8 @@ RowFile::RowFile(Directory& directory, std::string name, std::string_view header
       name_(std::move(name)),
       header_(header),
       path_(directory.get_path() / name_),
-      file_(path_, O_RDWR | O_CREAT | O_APPEND) {
+      file_(path_, O_RDWR | O_CREAT | O_APPEND),
+      max_size_(file_.get_size()) {
   if (file_.get_size() == 0) {
     directory_.get_record().files[name_] = {compute_fingerprint(header)};
   }
@@ -32,6 +34,7 @@ void RowFile::write_header() {
 // large file reuses the same pages of the page cache.
 void RowFile::append_rows(std::string_view rows) {
   constexpr std::size_t kMaxCachedSize = std::size_t{16} << 20;
+  max_size_ += rows.size();
   file_.write_text(rows);
   hasher_.add_text(rows);
   cached_size_ += rows.size();
@@ -58,12 +61,15 @@ void RowFile::sync_committed_rows() const {
 }
 
 void RowFile::truncate_to_committed_rows() const {
-  if (file_.get_size() < committed_.size || find_inode_number(path_) != file_.get_inode_number()) {
+  const std::uint64_t size = file_.get_size();
+  if (size < committed_.size || size > max_size_ ||
+      find_inode_number(path_) != file_.get_inode_number()) {
     throw_change_error();
   }
-  if (file_.get_size() > committed_.size) {
+  if (size > committed_.size) {
     file_.truncate_to(committed_.size);
   }
+  max_size_ = committed_.size;
 }
 
 bool RowFile::has_only_unrecorded_rows() const {
@@ -77,8 +83,13 @@ void RowFile::record_committed_rows() const {
 }
 
 void RowFile::finish_file(std::string_view provisional_rows) const {
+  if (file_.get_size() > max_size_ && find_inode_number(path_) == file_.get_inode_number()) {
+    max_size_ = file_.get_size();
+    copy_cut_rows(directory_.get_path(), name_, committed_.size);
+  }
   truncate_to_committed_rows();
   try {
+    max_size_ += provisional_rows.size();
     file_.write_text(provisional_rows);
   } catch (const std::system_error&) {
     sync_committed_rows();

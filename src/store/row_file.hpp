@@ -37,6 +37,7 @@ class RowFile {
 
   // Syncs the file with the committed rows and all of `provisional_rows`, and updates the record to
   // exactly those. sync_committed_rows removes the latter, and must precede any later append_rows.
+  // Bytes that another program has appended become cut rows.
   void finish_file(std::string_view provisional_rows) const;
 
   // Restoring throws RunError unless the file starts with the bytes that were committed.
@@ -59,7 +60,8 @@ class RowFile {
   std::string header_;
   AnchoredPath path_;
   File file_;
-  Hasher hasher_;  // Of every appended byte.
+  mutable std::uint64_t max_size_;  // Of the file, unless another program has appended to it.
+  Hasher hasher_;                   // Of every appended byte.
   Hasher committed_hasher_;
   Fingerprint committed_;
   std::size_t cached_size_ = 0;

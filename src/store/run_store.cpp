@@ -1,7 +1,7 @@
 #include "store/run_store.hpp"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
@@ -16,6 +16,7 @@
 #include "store/names.hpp"
 #include "store/saved_scenario.hpp"
 #include "store/stored_run.hpp"
+#include "store/summary_checksums.hpp"
 
 namespace spray::store {
 namespace {
@@ -82,6 +83,12 @@ void RunStore::open_directory(const RunOptions& options) {
                           !(is_resumed_ && stored.is_described);
   Record& record = directory_->get_record();
   if (is_resumed_) {
+    if (stored.has_damaged_summary(get_path())) {
+      throw RunError(
+          "summary.json differs from the file that the run wrote; restore it, or remove "
+          "summary.json to "
+          "recompute the run. If it is restored from a backup, restore .spray-run too");
+    }
     match_run(stored, options.is_sweep_run);
     if (is_finished_summary(stored.summary)) {
       check_finished_results(stored, options.is_sweep_run);
@@ -97,6 +104,9 @@ void RunStore::open_directory(const RunOptions& options) {
   }
   record.run_id = record.run_id == 0 ? generate_run_id() : record.run_id;
   check_write_access(get_path());
+  if (options.uses_workers) {
+    check_cluster_owner(get_path(), /*keeps_files=*/is_resumed_);
+  }
 }
 
 void RunStore::check_start(const StoredRun& stored, OpenMode mode) const {
@@ -154,16 +164,26 @@ void RunStore::check_finished_results(const StoredRun& stored, bool is_sweep_run
   earlier_failure_count_ = stored.summary.at("writes").at("failed");
   if (!stored.is_described) {
     are_rows_verified_ = check_inferred_rows(get_path(), stored.summary);
-    return;
   }
   for (const std::string& name : list_result_names(scenario_)) {
-    if (!read_regular_file(get_path() / name, 1).empty()) {
-      if (!matches_record(get_path(), name, get_record())) {
-        throw_changed_result_error(name);
+    const bool has_checksum = stored.is_described || has_listed_checksum(stored.summary, name);
+    if (read_regular_file(get_path() / name, 1).empty()) {
+      if (name == kReportName && has_checksum && !is_sweep_run) {
+        throw RunError(fmt::format(
+            "its run has finished, but {} is missing; remove summary.json to write it again",
+            name));
       }
-    } else if (name == kReportName && !is_sweep_run) {
-      throw RunError(fmt::format(
-          "its run has finished, but {} is missing; remove summary.json to write it again", name));
+      if (has_checksum || is_row_name(name)) {
+        missing_names_.push_back(name);
+      }
+    } else if (!has_checksum) {
+      if (!is_row_name(name)) {
+        unverified_names_.push_back(name);
+      }
+    } else if (name != kSummaryName &&
+               !(stored.is_described ? matches_record(get_path(), name, get_record())
+                                     : matches_listed_checksum(get_path(), stored.summary, name))) {
+      throw_changed_result_error(name);
     }
   }
 }
@@ -183,11 +203,21 @@ void RunStore::check_row_access() const {
 }
 
 std::string RunStore::describe_finished_run() const {
-  return fmt::format("The run in {} has finished already{}\n", get_path().to_string(),
-                     are_rows_verified_
-                         ? "; its results are unchanged."
-                         : ", but its CSV files are not verified and may lack rows: its release "
-                           "stored no checksums. --overwrite recomputes them.");
+  std::string text = fmt::format("The run in {} has finished already", get_path().to_string());
+  if (!are_rows_verified_) {
+    text +=
+        ", but its CSV files are not verified and may lack rows: its release stored no "
+        "checksums. --overwrite recomputes them.";
+  } else if (!unverified_names_.empty()) {
+    text += fmt::format(". Without its .spray-run, these files are not verified: {}.",
+                        fmt::join(unverified_names_, ", "));
+  } else if (missing_names_.empty()) {
+    text += "; its results are unchanged.";
+  } else {
+    text += fmt::format(". Missing or empty: {}. Remove summary.json to recompute the run.",
+                        fmt::join(missing_names_, ", "));
+  }
+  return text + '\n';
 }
 
 // A new run first frees the space of the earlier one. A resumed one first saves its record, because
@@ -199,6 +229,7 @@ void RunStore::prepare_files(bool keeps_progress) {
       directory_->keep_file(kRunRecordName);
     }
     if (!is_resumed_) {
+      resolve_cut_rows(*directory_);
       discard_results(/*keeps_progress=*/false);
     }
     save_scenario();

@@ -17,6 +17,7 @@ struct RunOptions {
   // A resume then refuses injected faults, and accepts a finished run without its report.
   bool is_sweep_run = false;
   bool is_served = false;
+  bool uses_workers = false;  // The run then needs a .cluster of this user's.
 };
 
 // Whether summary.json says that a run has finished. Only RunStore checks the other files.
@@ -72,6 +73,8 @@ class RunStore {
   bool keeps_earlier_record_ = false;  // It has injected faults that the run does not take.
   bool is_resumed_ = false;
   bool are_rows_verified_ = true;
+  std::vector<std::string> unverified_names_;
+  std::vector<std::string> missing_names_;  // The results that the user has removed or emptied.
   std::optional<std::uint64_t> earlier_failure_count_;
 };
 

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "scenario/parser.hpp"
+#include "scenario/target_set.hpp"
 #include "scenario/writer.hpp"
-#include "store/fingerprint.hpp"
+#include "store/record.hpp"
 
 namespace spray::store {
 
@@ -21,7 +21,40 @@ std::uint64_t compute_scenario_checksum(const Scenario& scenario) {
   for (const ScenarioFile& file : format_scenario_files(scenario)) {
     hasher.add_text(file.contents);
   }
+  for (const Fault& fault : scenario.control_faults) {
+    hasher.add_text(encode_fault(fault));
+  }
   return hasher.get_fingerprint().checksum;
+}
+
+std::string compute_job_checksum(std::span<const StreamedScenario> scenarios) {
+  Hasher hasher;
+  const auto add_fault = [&](const Fault& fault, std::uint32_t lane_count) {
+    hasher.add_text(fmt::format("{} {}\n", encode_fault(fault), lane_count));
+  };
+  for (const auto& [scenario, fault_classes, duration] : scenarios) {
+    hasher.add_text(fmt::format("{} {}\n", compute_scenario_checksum(scenario), duration.count()));
+    for (const FaultClass& fault_class : fault_classes) {
+      hasher.add_text(fmt::format("{} {}\n", fault_class.table, fault_class.name));
+      for (const Incident& incident : fault_class.incidents) {
+        add_fault(incident.fault, incident.lane_count);
+      }
+      if (fault_class.process) {
+        const auto& [prototype, targets, rate_per_hour, repair_time, end_time] =
+            fault_class.process->get_parameters();
+        // The targets are a product of ranges, which their first and last determine.
+        for (const std::uint64_t index : {std::uint64_t{0}, targets->get_size() - 1}) {
+          Fault fault = prototype;
+          const std::uint32_t lane_count = targets->assign_target(index, fault);
+          add_fault(fault, lane_count);
+        }
+        hasher.add_text(fmt::format("{} {} {} {} {}\n", targets->get_size(), rate_per_hour,
+                                    repair_time.min.count(), repair_time.max.count(),
+                                    end_time.count()));
+      }
+    }
+  }
+  return format_checksum(hasher.get_fingerprint().checksum);
 }
 
 std::optional<Scenario> load_saved_scenario(const AnchoredPath& directory) {

@@ -3,10 +3,11 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/anchored_path.hpp"
-#include "scenario/scenario.hpp"
+#include "scenario/parser.hpp"
 
 // A run's scenario.toml and list files.
 namespace spray::store {
@@ -18,8 +19,12 @@ inline constexpr std::string_view kServedComment =
 
 bool has_served_comment(const AnchoredPath& directory);
 
-// Of the files that save `scenario`. Another release may write the same scenario differently.
+// Of the files that save `scenario`, and of a control run's faults, which those omit. Another
+// release may write the same scenario differently.
 std::uint64_t compute_scenario_checksum(const Scenario& scenario);
+
+// Of a forecast's combinations: their scenarios, fault classes and duration.
+std::string compute_job_checksum(std::span<const StreamedScenario> scenarios);
 
 // Returns nothing if the files are missing or invalid.
 std::optional<Scenario> load_saved_scenario(const AnchoredPath& directory);

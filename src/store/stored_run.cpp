@@ -4,12 +4,15 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
+#include <system_error>
 
 #include "base/error.hpp"
 #include "store/directory.hpp"
 #include "store/legacy_reader.hpp"
 #include "store/names.hpp"
 #include "store/saved_scenario.hpp"
+#include "store/summary_checksums.hpp"
 
 namespace spray::store {
 namespace {
@@ -73,18 +76,36 @@ std::vector<std::string> list_output_names(const Scenario& scenario) {
 
 bool is_result_name(std::string_view name) { return std::ranges::count(kResultNames, name) != 0; }
 
-void check_inputs(const AnchoredPath& directory, std::span<const std::string> names,
-                  const std::set<std::filesystem::path>& input_paths) {
-  for (const std::string& name : names) {
-    for (const std::filesystem::path& path : input_paths) {
-      if (std::error_code ignored_error;
-          std::filesystem::equivalent(path, (directory / name).get_path(), ignored_error)) {
-        throw InputError(
-            fmt::format("the results would replace {}, which is an input; choose another --output",
-                        path.string()));
-      }
+void check_run_inputs(const AnchoredPath& directory, const Scenario& scenario,
+                      const std::filesystem::path& scenario_path, const InputFiles& inputs) try {
+  inputs.check_entries(directory, list_result_names(scenario));
+  if (std::ranges::none_of(list_directory(directory), [&](const std::string& name) {
+        return inputs.find_input(directory / name).has_value();
+      })) {
+    return;
+  }
+  const StoredRun stored(directory);
+  if (!stored.has_held_run) {
+    return;  // RunStore refuses every entry that is in the way.
+  }
+  const bool is_own_scenario =
+      InputFiles({scenario_path}).find_input(directory / kResolvedScenarioName).has_value();
+  std::set<std::string> names(stored.names.begin(), stored.names.end());
+  for (const OutputFile& file : format_scenario_files(scenario)) {
+    if (read_regular_file(directory / file.name, file.contents.size() + 1) == file.contents) {
+      names.erase(file.name);
+    } else {
+      names.insert(file.name);
     }
   }
+  for (const std::string& name : names) {
+    if (!is_own_scenario || is_result_name(name)) {
+      inputs.check_entries(directory, {{name}});
+    }
+  }
+} catch (const std::system_error& error) {
+  throw InputError(
+      fmt::format("cannot use output directory {}: {}", directory.to_string(), error.what()));
 }
 
 nlohmann::json read_summary(const AnchoredPath& directory) {
@@ -117,6 +138,22 @@ StoredRun::StoredRun(const AnchoredPath& directory)
   }
   names = find_entries(directory, names);
   sort_names(names);
+}
+
+// A summary that the record lacks is damaged, unless it shows that it is another run's.
+bool StoredRun::has_damaged_summary(const AnchoredPath& directory) const {
+  if (read_regular_file(directory / kSummaryName, 1).empty() ||
+      (record && matches_record(directory, kSummaryName, *record)) ||
+      (!summary.is_null() &&
+       (summary["status"] == "interrupted" || summary["status"] == "failed"))) {
+    return false;
+  }
+  if (const SummaryState state = verify_summary(directory, summary);
+      state != SummaryState::kWithoutChecksum) {
+    return state == SummaryState::kDamaged;
+  }
+  return record && record->files.contains(kSummaryName) && !predates_records(summary) &&
+         has_recorded_scenario(directory, *record);
 }
 
 decltype(Record::files) StoredRun::list_deletable_files() const {

@@ -3,11 +3,10 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 #include <optional>
-#include <set>
-#include <span>
 #include <string>
 #include <vector>
 
+#include "store/inputs.hpp"
 #include "store/record.hpp"
 
 namespace spray::store {
@@ -18,9 +17,11 @@ std::vector<std::string> list_result_names(const Scenario& scenario);
 std::vector<std::string> list_output_names(const Scenario& scenario);
 bool is_result_name(std::string_view name);
 
-// Throws InputError if one of `input_paths` is among the entries `names` of `directory`.
-void check_inputs(const AnchoredPath& directory, std::span<const std::string> names,
-                  const std::set<std::filesystem::path>& input_paths);
+// Throws InputError if a run of `scenario` in `directory` would change or remove one of `inputs`.
+// If `scenario_path` is the directory's own scenario.toml, the run replaces that and its list files
+// together, by equivalent ones.
+void check_run_inputs(const AnchoredPath& directory, const Scenario& scenario,
+                      const std::filesystem::path& scenario_path, const InputFiles& inputs);
 
 // Null unless summary.json is spray's.
 nlohmann::json read_summary(const AnchoredPath& directory);
@@ -30,6 +31,9 @@ bool is_finished_summary(const nlohmann::json& summary);
 // file cannot be read: it may be a finished run's, which must not be repeated.
 struct StoredRun {
   explicit StoredRun(const AnchoredPath& directory);
+
+  // Whether summary.json may be that of a finished run, and fails a checksum.
+  [[nodiscard]] bool has_damaged_summary(const AnchoredPath& directory) const;
 
   // The versions that --overwrite may delete. A prefix identifies rows only beside their scenario.
   [[nodiscard]] decltype(Record::files) list_deletable_files() const;

@@ -12,6 +12,7 @@
 #include "store/legacy_reader.hpp"
 #include "store/names.hpp"
 #include "store/run_store.hpp"
+#include "store/saved_scenario.hpp"
 #include "store/stored_run.hpp"
 
 namespace spray::store {
@@ -24,6 +25,18 @@ bool holds_sweep_run(const AnchoredPath& path) {
   }
   const StoredRun run(path);
   return !run.names.empty() && (!run.record || run.record->is_sweep_run);
+}
+
+// Whether the run in `path` differs from `scenario`, but only in its steps and faults.
+bool holds_other_sample(const AnchoredPath& path, const Scenario& scenario) {
+  std::optional<Scenario> saved = holds_sweep_run(path) ? load_saved_scenario(path) : std::nullopt;
+  const std::uint64_t checksum = compute_scenario_checksum(scenario);
+  if (!saved || compute_scenario_checksum(*saved) == checksum) {
+    return false;
+  }
+  saved->job = scenario.job;
+  saved->faults = scenario.faults;
+  return compute_scenario_checksum(*saved) == checksum;
 }
 
 std::set<std::size_t> list_finished_runs(std::span<const ResumedRun> runs) {
@@ -54,7 +67,7 @@ void SweepStore::open_directory() {
   earlier = earlier ? earlier : infer_sweep_record(get_path());
   has_held_sweep_ = earlier.has_value();
   Record& record = directory_.get_record() = earlier.value_or(Record{});
-  check_inputs(get_path(), options_.table_names, options_.input_paths);
+  options_.inputs.check_entries(get_path(), options_.table_names);
   if (options_.uses_workers && !StoredRun(get_path()).names.empty()) {
     throw InputError(
         fmt::format("{} holds a run's results; choose another --output", get_path().to_string()));
@@ -72,23 +85,58 @@ void SweepStore::open_directory() {
     for (std::size_t index = 0; index < run_count; ++index) {
       plan_removal(index, /*may_delete=*/index < record.run_count);
     }
+    plan_table_removal();
     record.deferred_runs.clear();
   } else if (options_.mode == OpenMode::kResume && has_held_sweep_) {
-    find_resumed_runs(record.run_count,
-                      record.is_overwriting && record.scenario_checksum == options_.plan_checksum);
-    // A table that may hold the only result of a run no longer matches, and so is kept.
-    if (record.is_overwriting ||
-        !std::ranges::includes(list_finished_runs(resumed_runs_), record.tabulated_runs)) {
-      record.files.clear();
+    check_job();
+    replaces_samples_ =
+        !options_.job_checksum.empty() &&
+        (record.job_checksum == options_.job_checksum ||
+         (record.job_checksum.empty() && record.files.contains(options_.table_names.front())));
+    const bool completes_overwrite = record.is_overwriting &&
+                                     record.scenario_checksum == options_.plan_checksum &&
+                                     record.job_checksum == options_.job_checksum;
+    find_resumed_runs(record.run_count, completes_overwrite);
+    if (completes_overwrite) {
+      plan_table_removal();
     }
   } else {
     check_start(record.run_count);
     record = {};
   }
   check_write_access(get_path());
-  if (keeps_cluster_files() && has_entry(get_path() / kClusterDirectoryName)) {
-    create_private_directory(get_path() / kClusterDirectoryName);  // Checks its owner.
+  if (options_.uses_workers) {
+    check_cluster_owner(get_path(), keeps_cluster_files());
   }
+}
+
+// The record identifies the job only beside one of its own tables.
+void SweepStore::check_job() const {
+  const Record& record = directory_.get_record();
+  if (!record.job_checksum.empty() && record.job_checksum != options_.job_checksum &&
+      !record.is_overwriting && std::ranges::any_of(record.files, [&](const auto& file) {
+        return matches_record(get_path(), file.first, record);
+      })) {
+    throw InputError(fmt::format(
+        "cannot resume in output directory {}: its forecast has another scenario, seed, --duration "
+        "or --set value; choose another --output, or pass --overwrite",
+        get_path().to_string()));
+  }
+}
+
+void SweepStore::plan_table_removal() {
+  for (const auto& [name, versions] : directory_.get_record().files) {
+    if (std::ranges::count(options_.table_names, name) == 0) {
+      replaced_tables_.push_back(name);
+    }
+  }
+  options_.inputs.check_entries(get_path(), replaced_tables_);
+}
+
+bool SweepStore::can_recompute_tables() const {
+  const Record& record = directory_.get_record();
+  return !record.is_overwriting && record.job_checksum == options_.job_checksum &&
+         std::ranges::includes(list_finished_runs(resumed_runs_), record.tabulated_runs);
 }
 
 void SweepStore::check_start(std::size_t earlier_run_count) const {
@@ -143,25 +191,38 @@ void SweepStore::find_resumed_runs(std::size_t earlier_run_count, bool completes
 }
 
 void SweepStore::find_resumed_run(std::size_t index) {
-  if (const AnchoredPath path = get_path() / format_run_name(index); has_entry(path)) {
-    const RunStore run(options_.load_scenario(index), path,
-                       {.mode = OpenMode::kResume, .is_sweep_run = true});
-    if (run.is_resumed()) {
-      resumed_runs_.push_back(
-          {index, run.get_record().run_id, run.get_earlier_failure_count().has_value()});
-    }
+  const AnchoredPath path = get_path() / format_run_name(index);
+  if (!has_entry(path)) {
+    return;
+  }
+  Scenario scenario = options_.load_scenario(index);
+  if (replaces_samples_ && holds_other_sample(path, scenario)) {
+    plan_removal(index, /*may_delete=*/false);
+    return;
+  }
+  const RunStore run(
+      std::move(scenario), path,
+      {.mode = OpenMode::kResume, .is_sweep_run = true, .uses_workers = options_.uses_workers});
+  if (run.is_resumed()) {
+    resumed_runs_.push_back(
+        {index, run.get_record().run_id, run.get_earlier_failure_count().has_value()});
   }
 }
 
 void SweepStore::add_runs(std::size_t run_count) {
-  for (std::size_t index = options_.run_count; index < run_count; ++index) {
+  for (std::size_t index = std::exchange(options_.run_count, run_count); index < run_count;
+       ++index) {
     if (options_.mode == OpenMode::kResume && has_held_sweep_) {
       find_resumed_run(index);
     } else {
       check_new_run(index);
     }
   }
-  options_.run_count = run_count;
+  if (is_started_) {
+    for (const ReplacedRun& run : std::exchange(replaced_runs_, {})) {
+      remove_run(run);
+    }
+  }
   if (Record& record = directory_.get_record(); is_started_ && record.run_count < run_count) {
     record.run_count = run_count;
     directory_.save_record();
@@ -173,7 +234,7 @@ void SweepStore::plan_removal(std::size_t index, bool may_delete) {
   const bool is_planned = index < options_.run_count;
   if (get_entry_type(get_path() / name) != EntryType::kDirectory) {
     if (is_planned && has_entry(get_path() / name)) {
-      check_inputs(get_path(), {{name}}, options_.input_paths);
+      options_.inputs.check_entries(get_path(), {{name}});
       replaced_runs_.push_back({name, {}});
     }
     return;
@@ -190,7 +251,7 @@ void SweepStore::plan_removal(std::size_t index, bool may_delete) {
     std::ranges::move(list_output_names(options_.load_scenario(index)), std::back_inserter(names));
   }
   check_write_access(path);
-  check_inputs(path, names, options_.input_paths);
+  options_.inputs.check_entries(path, names);
   replaced_runs_.push_back(
       {name, std::move(names), may_delete && run.record && run.record->is_sweep_run});
 }
@@ -208,8 +269,8 @@ void SweepStore::remove_run(const ReplacedRun& run) {
   if (is_deleted) {
     directory.get_record().files = stored.list_deletable_files();
   }
-  directory.discard_files(run.file_names);
   resolve_cut_rows(directory);
+  directory.discard_files(run.file_names);
   remove_cluster_files(directory, stored.record.has_value());
   remove_tree(path / kControlDirectoryName);
   for (const std::string& name : list_directory(path)) {
@@ -234,9 +295,17 @@ std::uint64_t SweepStore::measure_available_size() const {
 
 void SweepStore::start_sweep(std::span<const OutputFile> tables) {
   Record& record = directory_.get_record();
+  // A table that may be the only copy of a result no longer matches, and so is kept.
+  if (options_.mode == OpenMode::kResume && !can_recompute_tables()) {
+    for (auto& [name, versions] : record.files) {
+      versions = {Fingerprint{}};
+    }
+  }
   record.scenario_checksum = options_.plan_checksum;
+  record.job_checksum = options_.job_checksum;
   record.run_count = std::max(record.run_count, options_.run_count);
-  record.is_overwriting = !replaced_runs_.empty();
+  record.is_overwriting = (options_.mode == OpenMode::kOverwrite || record.is_overwriting) &&
+                          (!replaced_runs_.empty() || !replaced_tables_.empty());
   bool has_changed_directory = false;
   try {
     if (record.is_overwriting) {
@@ -247,16 +316,16 @@ void SweepStore::start_sweep(std::span<const OutputFile> tables) {
       has_changed_directory = true;
       remove_run(run);
     }
+    has_changed_directory = has_changed_directory || !replaced_tables_.empty();
+    directory_.discard_files(std::exchange(replaced_tables_, {}));
     if (!options_.can_grow || options_.mode != OpenMode::kResume) {
       record.run_count = options_.run_count;
     }
     record.is_overwriting = false;
-    record.tabulated_runs =
-        list_finished_runs(options_.can_grow ? std::span<const ResumedRun>{} : resumed_runs_);
+    record.tabulated_runs = list_finished_runs(resumed_runs_);
     directory_.stage_files(tables);
     has_changed_directory = true;
     directory_.install_files(tables);
-    discard_other_tables();
     is_started_ = true;
     if ((has_held_sweep_ || options_.uses_workers) && !keeps_cluster_files() &&
         !StoredRun(get_path()).has_held_run) {
@@ -291,20 +360,6 @@ void SweepStore::check_table_access(std::span<const OutputFile> tables) const {
   }
 }
 
-// The runs from which another command derived them are gone.
-void SweepStore::discard_other_tables() {
-  std::vector<std::string> names;
-  for (const auto& [name, versions] : directory_.get_record().files) {
-    if (options_.mode == OpenMode::kOverwrite &&
-        std::ranges::count(options_.table_names, name) == 0) {
-      names.push_back(name);
-    }
-  }
-  for (const std::string& name : names) {
-    directory_.discard_file(name);
-  }
-}
-
 // It only lets a resume complete the removal, which on a full disk must come first.
 void SweepStore::save_overwrite_record() const {
   try {
@@ -318,8 +373,7 @@ void SweepStore::save_overwrite_record() const {
 
 void SweepStore::save_tables(std::span<const OutputFile> tables,
                              std::set<std::size_t> finished_runs) {
-  directory_.get_record().tabulated_runs =
-      options_.can_grow ? std::set<std::size_t>{} : std::move(finished_runs);
+  directory_.get_record().tabulated_runs = std::move(finished_runs);
   directory_.stage_files(tables);
   directory_.install_files(tables);
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <functional>
 #include <set>
 #include <span>
@@ -9,6 +8,7 @@
 #include <vector>
 
 #include "store/directory.hpp"
+#include "store/inputs.hpp"
 
 // A directory of runs, run-0 to run-N, and of tables that are derived from their summaries. The
 // tables are never parsed, and nothing here depends on their names or on why the runs differ.
@@ -18,13 +18,15 @@ struct SweepOptions {
   OpenMode mode = OpenMode::kCreate;
   bool uses_workers = false;
   std::size_t run_count = 0;
-  // Further runs may follow from the results of these. The tables then never count as the only
-  // copy of a result.
+  // Further runs may follow from the results of these.
   bool can_grow = false;
   std::function<Scenario(std::size_t run_index)> load_scenario;
   std::uint64_t plan_checksum = 0;  // Equal for two commands that give the same runs.
+  // Identifies what the tables depend on besides the runs; empty if nothing. A resume refuses
+  // another value.
+  std::string job_checksum;
   std::vector<std::string> table_names;
-  std::set<std::filesystem::path> input_paths;
+  InputFiles inputs;
 };
 
 struct ResumedRun {
@@ -75,7 +77,9 @@ class SweepStore {
   void find_resumed_runs(std::size_t earlier_run_count, bool completes_overwrite);
   void find_resumed_run(std::size_t index);
   void check_new_run(std::size_t index) const;
-  void discard_other_tables();
+  void check_job() const;
+  void plan_table_removal();
+  [[nodiscard]] bool can_recompute_tables() const;
   // Plans the removal of the entry run-`index`, if it is in the way or is the earlier sweep's.
   void plan_removal(std::size_t index, bool may_delete);
   void remove_run(const ReplacedRun& run);
@@ -86,9 +90,13 @@ class SweepStore {
   Directory directory_;
   bool has_held_sweep_ = false;
   bool has_earlier_record_ = false;
+  // The runs are this forecast's, or those of one of 0.4.0, whose record does not identify its job.
+  // Another release or --samples value selects other steps, so one that differs is replaced.
+  bool replaces_samples_ = false;
   bool is_started_ = false;
   std::vector<ResumedRun> resumed_runs_;
   std::vector<ReplacedRun> replaced_runs_;
+  std::vector<std::string> replaced_tables_;  // Those that another command derived from them.
 };
 
 }  // namespace spray::store

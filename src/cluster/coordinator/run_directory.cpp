@@ -61,7 +61,10 @@ AnchoredPath get_local_state_directory(const AnchoredPath& output_directory) {
 RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directory, OpenMode mode,
                            WorkerGroup* worker_group, bool is_served)
     : store_(std::move(scenario), output_directory,
-             {.mode = mode, .is_sweep_run = worker_group != nullptr, .is_served = is_served}),
+             {.mode = mode,
+              .is_sweep_run = worker_group != nullptr,
+              .is_served = is_served,
+              .uses_workers = true}),
       worker_group_(worker_group) {
   const store::Record& stored = store_.get_record();
   static_cast<RunInputs&>(record_) = {stored.run_id, stored.scenario_checksum,

@@ -4,6 +4,7 @@
 
 #include "net/channel/log.hpp"
 #include "net/channel/thread_start.hpp"
+#include "store/cluster_files.hpp"
 
 namespace spray::sweep {
 
@@ -48,6 +49,7 @@ RunOutcome ActiveRun::coordinate_run() {
     outcome.run_id = cluster::run_coordinator(*model, options_).run_id;
     outcome.result = read_run_result(options_.output_directory);
     SPRAY_CHECK(outcome.result);
+    store::remove_progress(options_.output_directory);
     outcome.directory_size = measure_directory_size(options_.output_directory);
   } catch (const RunError& error) {
     outcome.error = error.what();

@@ -8,7 +8,7 @@
 
 namespace spray::sweep {
 
-DiskBudget::DiskBudget(const Sweep& sweep, std::span<const RunShape> shapes) {
+DiskBudget::DiskBudget(const Sweep& sweep, std::span<const RunShape> shapes) : sweep_(&sweep) {
   for (const RunShape& shape : shapes) {
     points_.push_back({.run_size = shape.output_size});
     max_run_size_ = std::max(max_run_size_, shape.output_size);
@@ -17,7 +17,7 @@ DiskBudget::DiskBudget(const Sweep& sweep, std::span<const RunShape> shapes) {
   for (const SweepRun& run : sweep.runs) {
     points_[run.point_index].unfinished_count += run.result ? 0 : 1;
     if (run.stored_size != 0) {
-      resumed_runs_.push_back(&run);
+      resumed_run_indices_.push_back(&run - sweep.runs.data());
     }
   }
 }
@@ -46,8 +46,9 @@ std::uint64_t DiskBudget::compute_required_size() const {
     size += point.unfinished_count * point.run_size;
   }
   std::uint64_t stored_size = 0;
-  for (const SweepRun* run : resumed_runs_) {
-    stored_size += run->result ? 0 : get_run_size(run->point_index) - get_remaining_size(*run);
+  for (const std::size_t index : resumed_run_indices_) {
+    const SweepRun& run = sweep_->runs[index];
+    stored_size += run.result ? 0 : get_run_size(run.point_index) - get_remaining_size(run);
   }
   return size == 0 ? 0 : size - std::min(size, stored_size) + get_margin_size();
 }

@@ -14,7 +14,7 @@ namespace spray::sweep {
 // replaces its estimate.
 class DiskBudget {
  public:
-  // `shapes` is by point.
+  // `sweep` must outlive this object. `shapes` is by point.
   DiskBudget(const Sweep& sweep, std::span<const RunShape> shapes);
 
   void record_finished_run(std::size_t point_index, std::uint64_t directory_size);
@@ -45,7 +45,8 @@ class DiskBudget {
   };
 
   std::vector<PointBudget> points_;
-  std::vector<const SweepRun*> resumed_runs_;  // In the sweep, which outlives this object.
+  const Sweep* sweep_;
+  std::vector<std::size_t> resumed_run_indices_;
   std::uint64_t max_run_size_ = 0;
 };
 

@@ -51,6 +51,7 @@ struct Sweep {
   std::function<std::vector<SweepRun>()> plan_runs{};
   std::set<std::size_t> deferred_points{};      // By an earlier coordinator: see Scheduler.
   std::set<std::filesystem::path> input_paths;  // The scenario file and every list file.
+  std::string job_checksum{};                   // See store::SweepOptions.
 
   [[nodiscard]] bool has_all_results() const {
     return std::ranges::all_of(runs, [](const SweepRun& run) { return run.result.has_value(); });

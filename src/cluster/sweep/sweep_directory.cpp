@@ -20,8 +20,9 @@ store::SweepOptions make_store_options(const Sweep& sweep, store::OpenMode mode,
           .load_scenario =
               [&sweep](std::size_t index) { return sweep.load_scenario(sweep.runs[index]); },
           .plan_checksum = store::compute_fingerprint(tables.front().contents).checksum,
+          .job_checksum = sweep.job_checksum,
           .table_names = std::move(names),
-          .input_paths = sweep.input_paths};
+          .inputs = store::InputFiles(sweep.input_paths)};
 }
 
 }  // namespace

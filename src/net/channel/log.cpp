@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <utility>
 
+#include "base/terminal.hpp"
 #include "base/timing_trace.hpp"
 #include "net/channel/channel.hpp"
 
@@ -24,7 +25,7 @@ void log_event(std::string_view description) {
   const std::string_view erase_progress_bar = isatty(STDERR_FILENO) != 0 ? "\r\033[K" : "";
   const std::string line = fmt::format("{}[{:7.2f}] {}{}\n", erase_progress_bar,
                                        Seconds(Clock::now() - kProcessStartTime).count(),
-                                       thread_log_prefix, description);
+                                       thread_log_prefix, escape_control_characters(description));
   // A log on a full disk must not end the run.
   static_cast<void>(std::fputs(line.c_str(), stderr));
 }

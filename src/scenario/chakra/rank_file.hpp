@@ -43,6 +43,8 @@ RankFile read_rank_file(const std::filesystem::path& path, trace::Rank rank);
 struct TraceFiles {
   std::filesystem::path prefix;
   std::vector<std::pair<trace::Rank, std::filesystem::path>> ranks;  // Ascending, and not empty.
+
+  [[nodiscard]] std::filesystem::path get_group_path() const { return prefix.string() + ".json"; }
 };
 TraceFiles find_trace_files(const std::filesystem::path& prefix);
 

@@ -54,7 +54,7 @@ class TraceReader {
       }
     }
     check_dimensions();
-    const std::filesystem::path default_path = files_.prefix.string() + ".json";
+    const std::filesystem::path default_path = files_.get_group_path();
     if (std::error_code error;
         !options.group_path.empty() || std::filesystem::exists(default_path, error)) {
       file_groups_ =
@@ -349,6 +349,16 @@ class TraceReader {
 };
 
 }  // namespace
+
+std::set<std::filesystem::path> list_trace_paths(const std::filesystem::path& prefix,
+                                                 const ReadOptions& options) {
+  const TraceFiles files = find_trace_files(prefix);
+  std::set paths{prefix, files.get_group_path(), options.group_path};
+  for (const auto& [rank, path] : files.ranks) {
+    paths.insert(path);
+  }
+  return paths;
+}
 
 trace::Trace read_trace(const std::filesystem::path& prefix, const ReadOptions& options) {
   return TraceReader(prefix, options).read_ranks();

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "scenario/trace/trace.hpp"
@@ -20,6 +21,10 @@ struct ReadOptions {
   // The trace is one rank's file, which this many ranks run, with every group as all of them.
   std::optional<std::uint32_t> replica_count;
 };
+
+// The files of the trace, and those that read_trace may take its groups from. Throws InputError.
+std::set<std::filesystem::path> list_trace_paths(const std::filesystem::path& prefix,
+                                                 const ReadOptions& options);
 
 // Reads the files "`prefix`.RANK.et", as find_trace_files finds them. Throws InputError.
 trace::Trace read_trace(const std::filesystem::path& prefix, const ReadOptions& options);

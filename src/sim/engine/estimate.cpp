@@ -333,11 +333,15 @@ double estimate_throughput_size(const Model& model, std::uint32_t leaf) {
   return kBytesPerWatchedBin * watched_count + kBytesPerLeafBin * max_count;
 }
 
-// Of the series for links.csv, which are kept for the whole run.
-double estimate_port_series_size(const Model& model, std::uint32_t leaf) {
+struct WatchedPorts {
+  double port_count = 0.0;
+  double bin_count = 0.0;  // Of each, in one step.
+};
+
+WatchedPorts estimate_watched_ports(const Model& model, std::uint32_t leaf) {
   const Scenario& scenario = model.scenario;
   if (!scenario.output.watches_links()) {
-    return 0.0;
+    return {};
   }
   double bin_count = 0.0;
   double port_count = 0.0;
@@ -360,6 +364,13 @@ double estimate_port_series_size(const Model& model, std::uint32_t leaf) {
                         : 0;
     }
   }
+  return {port_count, bin_count};
+}
+
+// Of the series for links.csv, which are kept for the whole run.
+double estimate_port_series_size(const Model& model, std::uint32_t leaf) {
+  const Scenario& scenario = model.scenario;
+  const auto [port_count, bin_count] = estimate_watched_ports(model, leaf);
   // The vectors grow by doubling. Named ports all become rows, too.
   const double sample_size = 1.5 * sizeof(fabric::PortSample) +
                              (scenario.output.watched_targets.empty() ? 0 : kBytesPerWatchedBin);
@@ -414,6 +425,20 @@ double estimate_leaf_load(const Model& model, std::uint32_t leaf) {
   const workload::TrafficPlan& plan = model.environment.plan;
   return plan.compute_outgoing_load(nics).packet_count +
          plan.compute_incoming_load(nics).packet_count;
+}
+
+double estimate_link_row_count(const Model& model) {
+  double row_count = 0.0;
+  double max_bin_count = 0.0;
+  for (std::uint32_t leaf = 0; leaf < model.topology.get_leaf_count(); ++leaf) {
+    const auto [port_count, bin_count] = estimate_watched_ports(model, leaf);
+    row_count += port_count * bin_count;
+    max_bin_count = std::max(max_bin_count, bin_count);
+  }
+  if (const std::uint32_t port_count = model.scenario.output.deepest_port_count; port_count != 0) {
+    row_count = std::min(row_count, port_count * max_bin_count);
+  }
+  return row_count * model.scenario.job.step_count;
 }
 
 std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) {

@@ -9,6 +9,9 @@ namespace spray::engine {
 // The data packets that the NICs of `leaf` send and receive in one step: its share of the work.
 double estimate_leaf_load(const Model& model, std::uint32_t leaf);
 
+// The rows of links.csv, if every port ran at its line rate.
+double estimate_link_row_count(const Model& model);
+
 // Peak bytes of one leaf's state, of the model, and of one thread's buffers.
 std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf);
 std::uint64_t estimate_model_memory_size(const Model& model);

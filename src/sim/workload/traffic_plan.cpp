@@ -75,6 +75,7 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
     if (const GraphLayout* graph = find_graph_layout(segment.traffic_block)) {
       const TransferIndexes counts = graph->count_transfers(segment.member);
       node_instance_count_ += graph->count_instances(segment.member);
+      blocks_[segment.traffic_block].node_instance_count += graph->count_instances(segment.member);
       intra_host_transfer_count_ += counts.receive - counts.incoming;
     }
     if (get_config(segment.traffic_block).has_internal_dependencies()) {
@@ -174,12 +175,26 @@ Picoseconds TrafficPlan::draw_post_interval(std::uint32_t step, NicId nic,
 }
 
 std::uint32_t TrafficPlan::count_posting_steps(std::uint32_t traffic_block) const {
+  return count_posting_steps(traffic_block, scenario_->job.step_count);
+}
+
+std::uint32_t TrafficPlan::count_posting_steps(std::uint32_t traffic_block,
+                                               std::uint32_t step_count) const {
   const std::uint32_t interval = get_config(traffic_block).step_interval;
   const auto count_earlier_posts = [&](std::uint32_t step) {
     return (get_job_step(step) + interval - 1) / interval;
   };
-  return static_cast<std::uint32_t>(count_earlier_posts(scenario_->job.step_count) -
-                                    count_earlier_posts(0));
+  return static_cast<std::uint32_t>(count_earlier_posts(step_count) - count_earlier_posts(0));
+}
+
+std::uint64_t TrafficPlan::count_graph_nodes(std::uint32_t step_count) const {
+  std::uint64_t count = 0;
+  for (std::uint32_t index = 0; index < blocks_.size(); ++index) {
+    if (get_config(index).pattern == TrafficPattern::kGraph) {
+      count += blocks_[index].node_instance_count * count_posting_steps(index, step_count);
+    }
+  }
+  return count;
 }
 
 std::uint32_t TrafficPlan::count_posted_writes(std::uint32_t step, NicId nic) const {

@@ -77,6 +77,10 @@ class TrafficPlan {
   [[nodiscard]] bool has_omitted_blocks() const { return has_omitted_blocks_; }
   // The steps of the run that post the block.
   [[nodiscard]] std::uint32_t count_posting_steps(std::uint32_t traffic_block) const;
+  // These cover the first `step_count` steps. The second counts the nodes of the pattern "graph".
+  [[nodiscard]] std::uint32_t count_posting_steps(std::uint32_t traffic_block,
+                                                  std::uint32_t step_count) const;
+  [[nodiscard]] std::uint64_t count_graph_nodes(std::uint32_t step_count) const;
   // The writes that `nic` posts in `step`.
   [[nodiscard]] std::uint32_t count_posted_writes(std::uint32_t step, NicId nic) const;
 
@@ -193,6 +197,7 @@ class TrafficPlan {
     bool has_edge_sizes;            // A list or a graph.
     // Whether all members have the same first indexes, so that no peer's segment has to be read.
     bool is_aligned = true;
+    std::uint64_t node_instance_count = 0;
   };
 
   // The index from which `step` draws its traffic.

@@ -204,8 +204,9 @@ class StoredInterruptedRunTest(FixtureTestCase):
     def test_an_edit_is_refused_after_a_run_with_injected_faults_has_finished(self) -> None:
         self.resume_run("job.toml")
         summary = self.read_summary("out")
-        for key in ("scenario_checksum", "csv_checksums"):
+        for key in ("scenario_checksum", "csv_checksums", "checksums"):
             del summary["run"][key]
+        summary["run"]["version"] = "0.2.0"
         self.write_file("out/summary.json", json.dumps(summary))
         shutil.copy(self.fixture_directory / "interrupted/.cluster/record", self.record_path)
         arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
@@ -250,11 +251,32 @@ class ReleasedLastRowTest(FixtureTestCase):
                 self.copy_fixture(name)
                 self.check_truncations(1, 2)
 
-    def test_without_write_rows_only_the_summary_proves_a_truncation(self) -> None:
+    def test_without_write_rows_the_scenario_proves_a_truncation(self) -> None:
         for self.fixture_directory in (RELEASE_DIRECTORY, SECOND_RELEASE_DIRECTORY):
-            for name in ("watched-list", "failed-last-step"):
-                self.copy_fixture(name)
-                self.check_truncations()
+            self.copy_fixture("watched-list")
+            self.check_truncations(1, 2)
+            self.copy_fixture("failed-last-step")
+            self.check_truncations(1)
+
+    def copy_failed_run_without_write_rows(self) -> str:
+        """Returns the data of its report.html."""
+        self.copy_fixture("failed-writes")
+        (self.directory / "out/writes.csv").unlink()
+        return (self.fixture_directory / "failed-writes-report.html").read_text()
+
+    def test_the_report_proves_a_truncation_of_partial_placements(self) -> None:
+        for self.fixture_directory in (RELEASE_DIRECTORY, SECOND_RELEASE_DIRECTORY):
+            self.write_file("out/report.html", self.copy_failed_run_without_write_rows())
+            self.check_truncations(1, 2)
+
+    def test_a_damaged_report_or_that_of_another_run_proves_nothing(self) -> None:
+        self.fixture_directory = SECOND_RELEASE_DIRECTORY
+        page = self.copy_failed_run_without_write_rows()
+        page = page.replace('"placed_bytes":', '"placed_bytes":9')
+        arguments = ("run", "out/scenario.toml", "--output=out", "--resume")
+        for text in (page[:-100], page.replace('"digest":"', '"digest":"0')):
+            self.write_file("out/report.html", text)
+            self.run_spray(*arguments, expected_status=1)
 
     def test_write_rows_prove_a_truncation_of_a_watched_nics_rows(self) -> None:
         scenario = str(SECOND_RELEASE_DIRECTORY / "watched-list/scenario.toml")

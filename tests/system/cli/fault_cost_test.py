@@ -46,6 +46,15 @@ class FaultCostTest(CliTestCase):
             expected_ns = sum_excess(self.read_summary("out"))
             self.assertAlmostEqual(faults[index]["ideal_cost_ns"], expected_ns, delta=2)
 
+    def test_a_last_step_without_writes_is_no_part_of_the_controls_time(self) -> None:
+        options = ("--control", "--set=traffic.every=2")
+        pattern = r"the job takes .*"
+
+        outputs = [self.run_faults(FAULTS[7:], *options, f"--set=job.steps={n}") for n in (3, 4)]
+
+        expected_lines, lines = (re.findall(pattern, output) for output in outputs)
+        self.assertEqual((len(lines), lines), (1, expected_lines))
+
     def test_faults_of_one_resource_divide_its_delay(self) -> None:
         faults = [f'target = "nic-link", kind = "down", nic = 1, plane = {plane}' for plane in (0, 1)]
         for pattern in ("all-to-all", "all-reduce"):

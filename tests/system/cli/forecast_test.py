@@ -117,9 +117,12 @@ class ForecastTest(ClusterTestCase):
         expected_summary = self.read_file(f"out/{last_run}/summary.json")
         for options in ("--resume --workers=2", "--resume"):
             shutil.rmtree(self.directory / "out/run-1")
+            expected_forecast = self.read_file("out/forecast.json")
 
             self.run_forecast(*options.split())
 
+            self.assertEqual(self.read_file("out/replaced-1/forecast.json"), expected_forecast)
+            shutil.rmtree(self.directory / "out/replaced-1")
             self.assert_undisturbed_forecast()
             self.assertEqual(self.read_file(f"out/{last_run}/summary.json"), expected_summary)
 

@@ -16,7 +16,7 @@ RUN = ("run", "job.toml", "--output=out", "--threads=1")
 
 def create_image(output_directory: Path, state_directory: Path) -> Path:
     """Returns the path of an empty checkpoint image of the run in `output_directory`."""
-    run_id = int.from_bytes((output_directory / ".cluster/record").read_bytes()[28:36], "little")
+    run_id = int(json.loads((output_directory / ".spray-run").read_text())["run_id"], 16)
     path = state_directory / f"{run_id:016x}-{1:016x}-{1:016x}.leaf"
     state_directory.mkdir(exist_ok=True)
     path.touch()
@@ -468,6 +468,9 @@ class CopiedRunTestCase(ClusterTestCase):
         self.run_spray(self.command, *RUN[1:], "--workers=1")
         run_directory = self.directory / "out" / self.run_name
         (run_directory / "summary.json").unlink()
+        if self.command == "sweep":  # It has removed the finished run's progress.
+            self.run_spray("run", "job.toml", f"--output={run_directory}", "--resume")
+            (run_directory / "summary.json").unlink()
         shutil.copytree(self.directory / "out", self.directory / "copy")
         self.image_path = create_image(run_directory, self.directory / "state0")
 

@@ -74,7 +74,7 @@ class MovedDirectoryTest(ClusterTestCase):
         self.assertFalse((self.directory / "out/summary.json").exists())
 
     def test_a_run_whose_rows_are_extended_keeps_its_whole_steps(self) -> None:
-        # A checkpoint before the first step would remove the extra row, without an error.
+        # A checkpoint before the first step would stop the run sooner.
         coordinator = self.start_coordinator(1, "--set=job.steps=2", checkpoint_interval="1h")
         header = self.read_file("out/writes.csv")
         self.write_file("out/writes.csv", header + "0,0,0\n")
@@ -85,6 +85,8 @@ class MovedDirectoryTest(ClusterTestCase):
         self.assertEqual(self.read_summary("out")["writes"]["csv_rows"], 0)
         self.assertEqual(self.read_file("out/writes.csv"), header)
         self.assertEqual(self.read_rows("out/throughput.csv"), [])
+        cut_path = self.directory / f"out/.spray-cut-1-{len(header)}-writes.csv"
+        self.assertTrue(cut_path.read_text().startswith("0,0,0\n"))
 
 
 class RequestTest(ClusterTestCase):

@@ -33,7 +33,7 @@ class ImportTest(CliTestCase):
         for expected_text, options in {
             "pass --gpus N": ["--output=new.toml"],
             "pass --overwrite": ["--gpus=32", "--output=job.toml"],
-            "it is the workload file": ["--gpus=32", "--output=model.txt", "--overwrite"],
+            "it is the input file model.txt": ["--gpus=32", "--output=model.txt", "--overwrite"],
             "rows 1-2": ["--gpus=32", "--output=new.toml", "--rows=7-9"],
         }.items():
             message = self.run_spray("import", "aicb", "model.txt", *options, expected_status=2)

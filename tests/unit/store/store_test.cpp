@@ -4,9 +4,11 @@
 
 #include "base/error.hpp"
 #include "scenario/parser.hpp"
+#include "store/cut_rows.hpp"
 #include "store/names.hpp"
 #include "store/row_file.hpp"
 #include "store/run_store.hpp"
+#include "store/saved_scenario.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace spray::store {
@@ -118,6 +120,47 @@ TEST_F(DirectoryTest, RecordedRowsIdentifyAGrowingFileButItsHeaderDoesNot) {
   EXPECT_TRUE(is_recorded());
   output.write_file("rows", "header\n1\nprovisional\nnote\n");
   EXPECT_FALSE(is_recorded());
+}
+
+TEST_F(DirectoryTest, ACheckpointKeepsBytesThatAnotherProgramHasAppended) {
+  RowFile file(directory, "rows", "header\n");
+  file.write_header();
+  output.write_file("rows", "header\nnote\n");
+
+  EXPECT_THROW(file.sync_committed_rows(), RunError);
+  EXPECT_EQ(output.read_file("rows"), "header\nnote\n");
+}
+
+TEST_F(DirectoryTest, AFullCopyOfTheCutRowsReplacesAPartialOne) {
+  directory.get_record().files["rows"] = {{2, compute_fingerprint("1\n").checksum, true}};
+  output.write_file("rows", "1\n2\n3\n");
+  output.write_file(".spray-cut-1-2-rows", "2");
+
+  save_cut_rows(directory, "rows", /*continues_file=*/true);
+  save_cut_rows(directory, "rows", /*continues_file=*/true);
+
+  EXPECT_THAT(list_directory(output.get_path()),
+              testing::UnorderedElementsAre("rows", ".spray-cut-1-2-rows"));
+  EXPECT_EQ(output.read_file(".spray-cut-1-2-rows"), "2\n3\n");
+}
+
+// A parser that is quadratic in the objects needs a quarter of an hour.
+TEST(RecordTest, AnArrayOfAMillionOfObjectsIsParsed) {
+  std::string text = R"({"files":[{})";
+  for (int count = 0; count < 1'000'000; ++count) {
+    text += ",{}";
+  }
+
+  EXPECT_EQ(decode_record(text + "]}"), std::nullopt);
+}
+
+TEST(ScenarioChecksumTest, ItCoversTheFaultsOfAControlRun) {
+  Scenario first = parse_scenario("fabric.hosts = 4");
+  Scenario second = first;
+  first.control_faults = parse_fault({"target=plane", "kind=down", "at=7us"}, first);
+  second.control_faults = parse_fault({"target=plane", "kind=down", "at=8us"}, second);
+
+  EXPECT_NE(compute_scenario_checksum(first), compute_scenario_checksum(second));
 }
 
 class OtherBuildTest : public testing::Test {
