@@ -363,12 +363,6 @@ class Communicator {
     return first_rank_ + (job_.rank - first_rank_ + size + distance) % size;
   }
 
-  [[nodiscard]] bool has_aborted(int rank) const {
-    std::string outcome;
-    std::ifstream(get_directory(generation_) / ("outcome-" + std::to_string(rank))) >> outcome;
-    return outcome == "aborted";
-  }
-
   std::string run_generation(const Path& directory) {
     void* context = nullptr;
     check_result(job_.plugin_v11 != nullptr
@@ -404,10 +398,7 @@ class Communicator {
     }
     while (std::ranges::count_if(channels, &Channel::poll_transfers) != kChannelCount) {
       std::this_thread::sleep_for(kPollInterval);
-      // Interface 10 may not report an abort: see NcclAbortTest in docs/known-issues.md.
-      const bool follows_abort = job_.plugin_v10 != nullptr &&
-                                 (has_aborted(get_neighbor(-1)) || has_aborted(get_neighbor(1)));
-      if (follows_abort || (first_rank_ == 0 && is_abort_requested.exchange(false))) {
+      if (first_rank_ == 0 && is_abort_requested.exchange(false)) {
         throw Outcome("aborted");
       }
     }

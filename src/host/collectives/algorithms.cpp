@@ -121,6 +121,22 @@ std::vector<Bytes> divide_like_gloo(Bytes buffer, std::size_t rank_count,
   return parts;
 }
 
+// In a collective with a root, some ranks would hear from few others or none. A barrier in a new
+// first lane compares all signatures, while the other lanes run.
+Schedule prepend_barrier(Membership member, Schedule schedule) {
+  const Schedule barrier = make_barrier(member);
+  schedule.make_step = [barrier, inner = schedule](std::size_t lane, std::size_t step,
+                                                   Bytes scratch) {
+    const Schedule& owner = lane == 0 ? barrier : inner;
+    return step < owner.step_count ? owner.make_step(lane == 0 ? 0 : lane - 1, step, scratch)
+                                   : Step{};
+  };
+  schedule.step_count = std::max(schedule.step_count, barrier.step_count);
+  ++schedule.lane_count;
+  ++schedule.run_length;  // A small collective stays on one thread.
+  return schedule;
+}
+
 // Lane r is the transfer between the root and rank r.
 Schedule make_star(Membership member, std::vector<Bytes> parts, Bytes local, int root,
                    bool is_inward) {
@@ -137,11 +153,11 @@ Schedule make_star(Membership member, std::vector<Bytes> parts, Bytes local, int
     }
     return step;
   };
-  return {.lane_count = static_cast<std::size_t>(member.rank_count),
-          .step_count = 1,
-          .make_step = make_step,
-          .run_length = static_cast<std::size_t>(member.rank_count),
-          .signature = static_cast<std::uint64_t>(root)};
+  return prepend_barrier(member, {.lane_count = static_cast<std::size_t>(member.rank_count),
+                                  .step_count = 1,
+                                  .make_step = make_step,
+                                  .run_length = static_cast<std::size_t>(member.rank_count),
+                                  .signature = static_cast<std::uint64_t>(root)});
 }
 
 }  // namespace
@@ -155,6 +171,28 @@ Schedule make_all_reduce(Membership member, Bytes buffer, const Reduction& reduc
     return step < ring.get_step_count()
                ? ring.make_reduce_step(lane, step, scratch, ring.parts[ring.member.rank], reduction)
                : ring.make_gather_step(lane, step - ring.get_step_count());
+  };
+  return schedule;
+}
+
+// A rank first changes its buffer in a lane's last step of the reduction, whose message has passed
+// every other rank.
+Schedule make_tentative_all_reduce(Membership member, Bytes buffer, const Reduction& reduction,
+                                   std::uint64_t layout,
+                                   const std::shared_ptr<std::atomic<bool>>& has_mismatch) {
+  const auto combine = [has_mismatch, inner = reduction.combine](Bytes output, Bytes partial,
+                                                                 Bytes local, bool is_last) {
+    if (!*has_mismatch) {
+      inner(output, partial, local, is_last);
+    }
+  };
+  Schedule schedule = make_all_reduce(member, buffer, {reduction.element_size, combine});
+  schedule.layout = layout;
+  schedule.has_mismatch = has_mismatch;
+  schedule.make_step = [has_mismatch, reduce_step_count = schedule.step_count / 2,
+                        inner = std::move(schedule.make_step)](std::size_t lane, std::size_t step,
+                                                               Bytes scratch) {
+    return step >= reduce_step_count && *has_mismatch ? Step{} : inner(lane, step, scratch);
   };
   return schedule;
 }
@@ -209,7 +247,7 @@ Schedule make_reduce(Membership member, Bytes buffer, int root, const Reduction&
     }
     return {};
   };
-  return schedule;
+  return prepend_barrier(member, std::move(schedule));
 }
 
 // A pipeline along the ring, from the root.
@@ -227,7 +265,7 @@ Schedule make_broadcast(Membership member, Bytes buffer, int root) {
     }
     return {};
   };
-  return schedule;
+  return prepend_barrier(member, std::move(schedule));
 }
 
 Schedule make_gather(Membership member, std::vector<Bytes> output_parts, Bytes input, int root) {
@@ -259,8 +297,8 @@ Schedule make_all_to_all(Membership member, std::vector<Bytes> output_parts,
                  : std::nullopt;
     };
     const auto distance = static_cast<std::ptrdiff_t>(lane % rank_count + 1);
-    const auto send = find_message(inputs, find_rank(member, distance));
-    const auto receive = find_message(outputs, find_rank(member, -distance));
+    const auto send = find_message(inputs, find_rank(member, -distance));
+    const auto receive = find_message(outputs, find_rank(member, distance));
     const bool is_local = send && receive && send->peer_rank == member.rank;
     return is_local ? make_copy_step(receive->buffer, send->buffer) : Step{send, receive};
   };

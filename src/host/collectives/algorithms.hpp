@@ -5,8 +5,11 @@
 #include "host/collectives/schedule.hpp"
 
 // The schedules of the collectives. A vector of parts has one for each rank. The buffers must stay
-// valid until the schedule has run, and a rank's own part may be the same range as its other
-// buffer.
+// valid until the schedule has run. An output must overlap no other buffer, except that a rank's
+// own part may be the same range as its other buffer.
+//
+// No rank finishes a collective before it has learnt that every rank has its signature. The first
+// message of lane 0 always goes to the previous rank, so a mismatch shows without a timeout.
 namespace spray::collectives {
 
 struct Membership {
@@ -23,6 +26,11 @@ struct Reduction {
 
 // Adds in the order of Gloo's ring, so that floating-point results equal Gloo's bit for bit.
 Schedule make_all_reduce(Membership member, Bytes buffer, const Reduction& reduction);
+// The same, but if the ranks differ in `layout` it sets `has_mismatch` on every rank, and changes
+// no buffer.
+Schedule make_tentative_all_reduce(Membership member, Bytes buffer, const Reduction& reduction,
+                                   std::uint64_t layout,
+                                   const std::shared_ptr<std::atomic<bool>>& has_mismatch);
 Schedule make_reduce_scatter(Membership member, Bytes output, std::vector<Bytes> input_parts,
                              const Reduction& reduction);
 Schedule make_all_gather(Membership member, std::vector<Bytes> output_parts, Bytes input);

@@ -11,29 +11,32 @@
 namespace spray::collectives {
 namespace {
 
+// Of the check whether a receive from any rank can still get a message.
+constexpr std::chrono::milliseconds kPeerCheckPeriod{250};
+
 // The upper half of a tag is 0 for a send, and otherwise numbers the phases of the collectives.
 constexpr std::uint64_t make_collective_tag(std::uint64_t phase_number) {
   return (phase_number % UINT32_MAX + 1) << 32;
 }
 
-std::exception_ptr make_job_error(const Job& job, const std::string& cause) {
-  return std::make_exception_ptr(
-      messaging::GroupError(fmt::format("spray: {} has failed: {}", job.name, cause)));
+// Returns `failure` if there is no memory for the message.
+std::exception_ptr make_job_error(const Job& job, const std::exception_ptr& failure) noexcept try {
+  try {
+    std::rethrow_exception(failure);
+  } catch (const std::exception& error) {
+    return std::make_exception_ptr(
+        messaging::GroupError(fmt::format("spray: {} has failed: {}", job.name, error.what())));
+  }
+} catch (...) {
+  return failure;
 }
 
-// An error on one thread fails the peers, whose failure can reach another thread first.
-std::string select_cause(std::span<const std::exception_ptr> errors) {
-  std::optional<std::string> peer_failure;
-  for (const std::exception_ptr& pointer : errors) {
-    try {
-      std::rethrow_exception(pointer);
-    } catch (const messaging::PeerError& error) {
-      peer_failure = peer_failure.value_or(error.what());
-    } catch (const std::exception& error) {
-      return error.what();
-    }
-  }
-  return peer_failure.value();
+bool is_peer_error(const std::exception_ptr& failure) noexcept try {
+  std::rethrow_exception(failure);
+} catch (const messaging::PeerError&) {
+  return true;
+} catch (...) {
+  return false;
 }
 
 }  // namespace
@@ -48,19 +51,23 @@ Group::Group(int rank, std::size_t thread_count, const messaging::EndpointSettin
 }
 
 Group::~Group() {
-  abort_group("the group was destroyed");
+  {
+    const std::lock_guard lock(mutex_);
+    is_aborted_ = true;
+  }
+  state_change_.notify_all();
   thread_.join();
 }
 
 void Group::submit_job(Job job) {
   std::unique_lock lock(mutex_);
-  if (is_closed_) {
+  if (failure_) {
     lock.unlock();
-    job.finish(make_job_error(job, *abort_cause_));
+    job.finish(make_job_error(job, failure_));
     return;
   }
-  collective_count_ += job.tag ? 0 : 1;
-  submitted_jobs_.push_back(std::move(job));
+  const Job& submitted_job = submitted_jobs_.emplace_back(std::move(job));
+  collective_count_ += submitted_job.tag ? 0 : 1;
   lock.unlock();
   state_change_.notify_all();
 }
@@ -70,47 +77,54 @@ void Group::wait_for_collectives() {
   state_change_.wait(lock, [this] { return collective_count_ == 0; });
 }
 
-void Group::abort_group(const std::string& cause) {
+void Group::abort_group(std::string cause) {
   std::unique_lock lock(mutex_);
-  abort_cause_ = abort_cause_.value_or(cause);
+  if (!std::exchange(is_aborted_, true)) {
+    abort_cause_ = std::move(cause);
+  }
   state_change_.notify_all();
   state_change_.wait(lock, [this] { return is_closed_; });
 }
 
+// Nothing after the exception needs memory.
 void Group::run_thread() {
-  std::vector<std::exception_ptr> errors;
+  std::exception_ptr failure;
   try {
     run_jobs();
-  } catch (const std::exception&) {
-    errors.push_back(std::current_exception());
+  } catch (...) {
+    failure = std::current_exception();
   }
   std::ranges::for_each(workers_, &LaneWorker::request_abort);
-  peers_.endpoint.fail_group({});
+  peers_.endpoint.fail_group(failure);
   for (LaneWorker& worker : workers_) {
-    if (std::exception_ptr error = worker.join_thread()) {
-      errors.push_back(std::move(error));
+    // An error on one thread fails the peers, whose failure can reach another thread first.
+    const std::exception_ptr error = worker.join_thread();
+    if (error && is_peer_error(failure) && !is_peer_error(error)) {
+      failure = error;
     }
   }
-  fail_jobs(select_cause(errors));
+  fail_jobs(failure);
 }
 
 void Group::run_jobs() {
   for (PollPacer pacer;;) {
     std::unique_lock lock(mutex_);
     state_change_.wait(lock,
-                       [this] { return has_job() || !submitted_jobs_.empty() || abort_cause_; });
-    if (abort_cause_) {
-      throw messaging::GroupError(*abort_cause_);
+                       [this] { return has_job() || !submitted_jobs_.empty() || is_aborted_; });
+    if (is_aborted_) {
+      throw messaging::GroupError(abort_cause_);
     }
     bool has_advanced = !submitted_jobs_.empty();
-    for (Job& job : submitted_jobs_) {
-      if (job.tag) {
-        transfers_.emplace_back(peers_).job = std::move(job);
+    while (!submitted_jobs_.empty()) {
+      if (submitted_jobs_.front().tag) {
+        RunningJob& transfer = transfers_.emplace_back(peers_);
+        transfer.job = std::move(submitted_jobs_.front());
+        submitted_jobs_.pop_front();
       } else {
-        waiting_collectives_.push_back(std::move(job));
+        waiting_collectives_.splice(waiting_collectives_.end(), submitted_jobs_,
+                                    submitted_jobs_.begin());
       }
     }
-    submitted_jobs_.clear();
     lock.unlock();
 
     has_advanced |= advance_jobs();
@@ -150,13 +164,40 @@ bool Group::advance_job(RunningJob& running) {
     start_phase(running);
     has_advanced |= running.runner.advance_lanes();
   }
-  if (!has_advanced && job.timeout && Clock::now() - running.start_time > *job.timeout) {
-    const int rank = running.runner.find_awaited_rank();
+  if (!has_advanced) {
+    check_waiting_job(running);
+  }
+  return has_advanced;
+}
+
+void Group::check_waiting_job(const RunningJob& running) {
+  const Job& job = *running.job;
+  const int rank = running.runner.find_awaited_rank();
+  if (job.timeout && Clock::now() - running.start_time > *job.timeout) {
     throw messaging::GroupError(fmt::format(
         "{} has waited{} until its timeout of {} ms", job.name,
         rank == kAnyRank ? "" : fmt::format(" for rank {}", rank), job.timeout->count()));
   }
-  return has_advanced;
+  if (!job.tag || rank != kAnyRank) {
+    return;
+  }
+  const Clock::time_point now = Clock::now();
+  if (now > std::max(next_peer_check_time_, running.start_time + kPeerCheckPeriod)) {
+    next_peer_check_time_ = now + kPeerCheckPeriod;
+    // The check polls, which can deliver the last message of a peer.
+    if (have_all_peers_ended() && running.runner.is_receiving()) {
+      throw messaging::PeerError("a receive from any rank waits, but every other rank has ended");
+    }
+  }
+}
+
+// It asks for every peer, so that their ends are detected at the same time.
+bool Group::have_all_peers_ended() {
+  const auto has_ended = [this](const messaging::Name& name) {
+    return name != peers_.endpoint.get_name() && peers_.endpoint.has_peer_ended(name);
+  };
+  const std::ptrdiff_t peer_count = std::ssize(peers_.names) - 1;
+  return peer_count != 0 && std::ranges::count_if(peers_.names, has_ended) == peer_count;
 }
 
 void Group::start_phase(RunningJob& running) {
@@ -166,6 +207,8 @@ void Group::start_phase(RunningJob& running) {
     running.runner.start_schedule(std::move(schedule), *job.tag, std::nullopt);
     return;
   }
+  // The phases of one collective must not match those of several.
+  schedule.signature = hash_values(schedule.signature, running.phase_index, job.phases.size());
   for (const char character : job.name) {
     schedule.signature = mix_bits(schedule.signature + character);
   }
@@ -193,8 +236,12 @@ void Group::finish_job(Job& job, const std::exception_ptr& error) {
   }
 }
 
-void Group::fail_jobs(const std::string& cause) {
-  const auto fail_job = [&](Job job) { finish_job(job, make_job_error(job, cause)); };
+void Group::fail_jobs(const std::exception_ptr& failure) {
+  std::unique_lock lock(mutex_);
+  failure_ = failure;
+  waiting_collectives_.splice(waiting_collectives_.end(), submitted_jobs_);
+  lock.unlock();
+  const auto fail_job = [&](Job job) { finish_job(job, make_job_error(job, failure)); };
   if (collective_.job) {
     fail_job(std::move(*collective_.job));
   }
@@ -206,16 +253,7 @@ void Group::fail_jobs(const std::string& cause) {
   for (Job& job : waiting_collectives_) {
     fail_job(std::move(job));
   }
-  std::unique_lock lock(mutex_);
-  while (!submitted_jobs_.empty()) {
-    std::vector<Job> jobs = std::exchange(submitted_jobs_, {});
-    lock.unlock();
-    for (Job& job : jobs) {
-      fail_job(std::move(job));
-    }
-    lock.lock();
-  }
-  abort_cause_ = cause;
+  lock.lock();
   is_closed_ = true;
   state_change_.notify_all();
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
+#include <list>
 #include <thread>
 
 #include "host/collectives/algorithms.hpp"
@@ -14,7 +14,8 @@ struct Job {
   std::string name;  // For error messages. The ranks of a collective must agree on it.
   // Each is called when the schedule of the previous one has run. An exception fails the group.
   std::vector<std::function<Schedule()>> phases;
-  // Called once, with null for a success. No buffer is in use any more.
+  // Called with null for a success, when no buffer is in use any more. If that call throws, the
+  // group fails and calls it again with an error. A call with an error must not throw.
   std::function<void(std::exception_ptr error)> finish;
   // From the job's start. Its expiry fails the group.
   std::optional<std::chrono::milliseconds> timeout = std::nullopt;
@@ -23,7 +24,8 @@ struct Job {
 };
 
 // One rank of a group, with a thread that runs its jobs. Thread-safe. After the first failure on
-// any rank, every job ends with GroupError.
+// any rank, or exception on any thread, every job ends with GroupError, or with that exception if
+// there is no memory for the message.
 class Group {
  public:
   // Each of the `thread_count` threads has an endpoint, so every rank needs the same count.
@@ -38,13 +40,14 @@ class Group {
     return {peers_.local_rank, static_cast<int>(peers_.names.size())};
   }
 
+  // It has no effect if it throws.
   void submit_job(Job job);
 
   // Waits until no collective is left.
   void wait_for_collectives();
 
   // Returns when every job has finished and the endpoints are closed.
-  void abort_group(const std::string& cause);
+  void abort_group(std::string cause);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -66,8 +69,10 @@ class Group {
   bool advance_job(RunningJob& running);
   void start_phase(RunningJob& running);
   [[nodiscard]] bool is_phase_finished(const RunningJob& running);
+  void check_waiting_job(const RunningJob& running);
+  [[nodiscard]] bool have_all_peers_ended();
   void finish_job(Job& job, const std::exception_ptr& error);
-  void fail_jobs(const std::string& cause);
+  void fail_jobs(const std::exception_ptr& failure);
   [[nodiscard]] bool has_job() const {
     return collective_.job || !waiting_collectives_.empty() || !transfers_.empty();
   }
@@ -77,17 +82,20 @@ class Group {
 
   std::mutex mutex_;  // Guards the members up to `is_closed_`.
   std::condition_variable state_change_;
-  std::vector<Job> submitted_jobs_;
+  std::list<Job> submitted_jobs_;
   std::size_t collective_count_ = 0;  // Those that have not finished.
-  std::optional<std::string> abort_cause_;
+  bool is_aborted_ = false;
+  std::string abort_cause_ = "the group was destroyed";
+  std::exception_ptr failure_;  // Once it is set, the endpoints are closed and no job is accepted.
   bool is_closed_ = false;
 
   // These belong to the thread.
   std::list<LaneWorker> workers_;
-  std::deque<Job> waiting_collectives_;
+  std::list<Job> waiting_collectives_;
   RunningJob collective_{peers_};
   std::list<RunningJob> transfers_;
   std::uint64_t phase_count_ = 0;  // Of all collectives so far.
+  Clock::time_point next_peer_check_time_;
 
   std::thread thread_;
 };

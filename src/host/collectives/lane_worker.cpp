@@ -48,11 +48,11 @@ void LaneWorker::run_thread() {
     while (!is_aborted_) {
       run_collective();
     }
-  } catch (const std::exception&) {
+  } catch (...) {
     const std::lock_guard lock(mutex_);
     error_ = std::current_exception();
   }
-  peers_.endpoint.fail_group({});
+  peers_.endpoint.fail_group("the group has failed");
 }
 
 void LaneWorker::run_collective() {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -15,7 +17,8 @@ inline constexpr int kAnyRank = -1;
 struct Message {
   int peer_rank = 0;  // A receive may have kAnyRank.
   Bytes buffer;
-  std::uint64_t signature = 0;  // Like the schedule's, for what only these two ranks know.
+  // Like the schedule's, for what only these two ranks know. Outside a collective it has 8 bits.
+  std::uint64_t signature = 0;
 };
 
 // A step ends when both messages have. `finish` then gets the rank from which it has received.
@@ -38,6 +41,10 @@ struct Schedule {
   std::size_t run_length = 1;
   // A hash of the arguments on which all ranks must agree.
   std::uint64_t signature = 0;
+  // Like `signature`, but a message with another one only sets `has_mismatch`. The rank's later
+  // messages then set it at their receivers.
+  std::uint64_t layout = 0;
+  std::shared_ptr<std::atomic<bool>> has_mismatch = {};
 };
 
 }  // namespace spray::collectives

@@ -12,8 +12,7 @@ namespace spray::collectives {
 using NameExchange = std::function<std::vector<messaging::Name>(const messaging::Name&)>;
 
 struct Peers {
-  Peers(int rank, const messaging::EndpointSettings& settings, const NameExchange& exchange_names)
-      : endpoint(settings), names(exchange_names(endpoint.get_name())), local_rank(rank) {}
+  Peers(int rank, const messaging::EndpointSettings& settings, const NameExchange& exchange_names);
 
   messaging::GroupEndpoint endpoint;
   std::vector<messaging::Name> names;
@@ -34,9 +33,9 @@ class ScheduleRunner {
  public:
   explicit ScheduleRunner(Peers& peers) : peers_(peers) {}
 
-  // Lane i has the tag `first_tag` + i. Only a collective has a `share`. Its messages carry the
-  // signature, which the receiver compares along with the size. Any other carries the sender's
-  // rank.
+  // Lane i has the tag `first_tag` + i. Only a collective has a `share`. A message carries the
+  // signature, which the receiver compares along with the size. Outside a collective it also
+  // carries the sender's rank.
   void start_schedule(Schedule schedule, std::uint64_t first_tag, std::optional<Share> share);
 
   // Ends and starts steps, and returns whether there was one. Throws GroupError if a peer has other
@@ -46,6 +45,9 @@ class ScheduleRunner {
   [[nodiscard]] bool is_finished() const {
     return lanes_.empty() && next_lane_index_ == schedule_.lane_count;
   }
+
+  // Whether the oldest lane waits for a message.
+  [[nodiscard]] bool is_receiving() const;
 
   // A rank for which the oldest lane waits, or kAnyRank.
   [[nodiscard]] int find_awaited_rank() const;
@@ -63,7 +65,9 @@ class ScheduleRunner {
 
   bool advance_lane(Lane& lane);
   void start_step(Lane& lane);
-  [[nodiscard]] std::uint32_t compute_message_data(const Message& message) const;
+  [[nodiscard]] std::uint32_t compute_message_data(const Message& message, int source_rank) const;
+  [[nodiscard]] bool post_send(Lane& lane);
+  [[nodiscard]] static int get_source_rank(const Lane& lane);
   void check_message(const Lane& lane) const;
 
   Peers& peers_;

@@ -26,22 +26,17 @@ std::exception_ptr make_error(const Completion& completion, const Request& reque
 
 }  // namespace
 
-GroupEndpoint::GroupEndpoint(EndpointSettings settings) {
-  settings.has_directed_receive = true;
+GroupEndpoint::GroupEndpoint(const EndpointSettings& settings,
+                             std::function<void()> handle_background_poll)
+    : handle_background_poll_(std::move(handle_background_poll)) {
+  const std::lock_guard lock(mutex_);
   name_ = messenger_.emplace(settings, completions_, completions_, progress_thread_)
               .get_name()
               .make_short_name();
 }
 
-GroupEndpoint::~GroupEndpoint() {
-  const std::lock_guard lock(mutex_);
-  if (messenger_ && request_count_ != 0) {
-    messenger_->abort_channels(kFailureReportTimeout);
-  }
-  messenger_.reset();
-  // `progress_thread_` can poll until it is destroyed.
-  failure_ = std::make_exception_ptr(GroupError("the endpoint is closed"));
-}
+// `progress_thread_` can poll until it is destroyed.
+GroupEndpoint::~GroupEndpoint() { fail_group("the endpoint is closed"); }
 
 template <typename Function>
 void GroupEndpoint::use_messenger(Function function) {
@@ -51,13 +46,25 @@ void GroupEndpoint::use_messenger(Function function) {
       function(*messenger_);
       finish_requests();
       return;
-    } catch (const GroupError&) {
-      close_after_failure(std::current_exception());
-    } catch (const std::exception& error) {
-      close_after_failure(std::make_exception_ptr(GroupError(error.what())));
+    } catch (...) {
+      failure_ = std::current_exception();
+      close_messenger();
     }
   }
-  std::rethrow_exception(failure_);
+  throw_failure();
+}
+
+void GroupEndpoint::throw_failure() const {
+  if (!failure_) {
+    throw GroupError(failure_cause_);
+  }
+  try {
+    std::rethrow_exception(failure_);
+  } catch (const GroupError&) {
+    throw;
+  } catch (const std::exception& error) {
+    throw GroupError(error.what());
+  }
 }
 
 bool GroupEndpoint::post_send(const Name& destination, std::uint64_t tag,
@@ -78,7 +85,6 @@ bool GroupEndpoint::post_send(const Name& destination, std::uint64_t tag,
     is_accepted = !has_refused_send_ &&
                   messenger.post_transmit(destination, send, {}, /*has_successor=*/true);
     has_refused_send_ = !is_accepted;
-    request_count_ += is_accepted ? 1 : 0;
   });
   return is_accepted;
 }
@@ -91,23 +97,19 @@ void GroupEndpoint::post_receive(const Name* source, std::uint64_t tag, std::spa
                           .is_tagged = true,
                           .tag = tag};
   request.is_done = false;
-  use_messenger([&](Messenger& messenger) {
-    messenger.post_receive(receive, source);
-    ++request_count_;
-  });
+  use_messenger([&](Messenger& messenger) { messenger.post_receive(receive, source); });
 }
 
-bool GroupEndpoint::cancel_receive(Request& request) {
-  const std::lock_guard lock(mutex_);
-  if (!messenger_ || request.is_done) {
-    return true;
-  }
-  if (!messenger_->cancel_receive(&request)) {
-    return false;
-  }
-  completions_.pop_back();
-  --request_count_;
-  return true;
+// A group sends only tagged messages, so the peek finds none.
+bool GroupEndpoint::has_peer_ended(const Name& peer) {
+  bool has_ended = false;
+  use_messenger([&](Messenger& messenger) {
+    messenger.peek_message({.buffer = {}, .kind = OperationKind::kReceive}, &peer,
+                           PeekAction::kKeep);
+    has_ended = completions_.back().error == CompletionError::kTransport;
+    completions_.pop_back();
+  });
+  return has_ended;
 }
 
 void GroupEndpoint::make_progress(std::chrono::nanoseconds timeout) {
@@ -118,10 +120,19 @@ void GroupEndpoint::make_progress(std::chrono::nanoseconds timeout) {
   });
 }
 
-void GroupEndpoint::fail_group(const std::string& cause) {
+void GroupEndpoint::fail_group(const char* cause) noexcept {
   const std::lock_guard lock(mutex_);
   if (messenger_) {
-    close_after_failure(std::make_exception_ptr(GroupError(cause)));
+    failure_cause_ = cause;
+    close_messenger();
+  }
+}
+
+void GroupEndpoint::fail_group(std::exception_ptr error) noexcept {
+  const std::lock_guard lock(mutex_);
+  if (messenger_) {
+    failure_ = std::move(error);
+    close_messenger();
   }
 }
 
@@ -130,9 +141,10 @@ void GroupEndpoint::finish_requests() {
   for (; !completions_.empty(); completions_.pop_front()) {
     const Completion& completion = completions_.front();
     Request& request = *static_cast<Request*>(completion.context);
-    --request_count_;
     if (completion.error != CompletionError::kNone) {
-      if (!failure || completion.error == CompletionError::kTruncated) {
+      if (request.is_optional) {
+        request.has_failed = true;
+      } else if (!failure || completion.error == CompletionError::kTruncated) {
         failure = make_error(completion, request);
       }
       continue;
@@ -148,11 +160,10 @@ void GroupEndpoint::finish_requests() {
   }
 }
 
-void GroupEndpoint::close_after_failure(std::exception_ptr failure) {
+void GroupEndpoint::close_messenger() noexcept {
   messenger_->abort_channels(kFailureReportTimeout);
   messenger_.reset();
   has_failed_ = true;
-  failure_ = std::move(failure);
 }
 
 bool GroupEndpoint::make_background_progress() {
@@ -161,8 +172,10 @@ bool GroupEndpoint::make_background_progress() {
     use_messenger([&](Messenger& messenger) {
       has_completion = messenger.needs_progress() && messenger.make_progress();
     });
-  } catch (const std::exception&) {
-    return false;  // The next call of the application reports the failure.
+    handle_background_poll_();
+  } catch (...) {
+    fail_group(std::current_exception());  // The next call of the application reports it.
+    return false;
   }
   return has_completion;
 }

@@ -26,16 +26,22 @@ struct Request {
   std::uint64_t size = 0;             // Of the message.
   std::uint32_t remote_data = 0;      // Of the message that a receive has taken.
   int peer_rank = -1;                 // For an error message, unless it is negative.
+  bool is_optional = false;           // Its failure sets `has_failed`, and leaves the group usable.
+  std::atomic<bool> has_failed = false;
 };
 
 // One member of a group that fails as a whole, such as a communicator of NCCL. It is thread-safe,
 // and a posted request needs no later call.
 //
-// The first failed request fails the group: the endpoint tells its peers, whose requests then fail
-// in turn, and closes. Every later post and poll throws GroupError, and no buffer is used any more.
+// The first failed request or exception fails the group: the endpoint tells its peers, whose
+// requests then fail in turn, and closes. Every later post and poll throws, and no buffer is used
+// any more. That takes no memory. The destructor tells the peers too.
 class GroupEndpoint {
  public:
-  explicit GroupEndpoint(EndpointSettings settings);
+  // `handle_background_poll` follows each poll of the endpoint's own thread, and may call the
+  // endpoint. The destructor waits for it.
+  explicit GroupEndpoint(
+      const EndpointSettings& settings, std::function<void()> handle_background_poll = [] {});
   GroupEndpoint(const GroupEndpoint&) = delete;
   GroupEndpoint& operator=(const GroupEndpoint&) = delete;
   ~GroupEndpoint();
@@ -52,14 +58,15 @@ class GroupEndpoint {
   void post_receive(const Name* source, std::uint64_t tag, std::span<std::byte> buffer,
                     Request& request);
 
-  // Returns false if `request` has matched a message, and is therefore still in use.
-  [[nodiscard]] bool cancel_receive(Request& request);
+  // Repeated calls detect a dead peer, as a receive from it does, but fail nothing.
+  [[nodiscard]] bool has_peer_ended(const Name& peer);
 
   // Other threads' calls wait meanwhile, so `timeout` should be short.
   void make_progress(std::chrono::nanoseconds timeout = {});
 
-  // Has no effect after a failure.
-  void fail_group(const std::string& cause);
+  // These have no effect after a failure. `cause` is a literal.
+  void fail_group(const char* cause) noexcept;
+  void fail_group(std::exception_ptr error) noexcept;
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
  private:
@@ -67,17 +74,19 @@ class GroupEndpoint {
   template <typename Function>
   void use_messenger(Function function);
   void finish_requests();
-  void close_after_failure(std::exception_ptr failure);
+  void close_messenger() noexcept;
+  [[noreturn]] void throw_failure() const;
   bool make_background_progress();
 
   std::mutex mutex_;  // Guards the members up to `failure_`.
   CompletionList completions_;
   std::optional<Messenger> messenger_;  // Absent after a failure.
-  std::size_t request_count_ = 0;
   bool has_refused_send_ = false;
+  const char* failure_cause_ = "the endpoint is closed";  // Unless there is `failure_`.
   std::exception_ptr failure_;
   std::atomic<bool> has_failed_ = false;
   Name name_;
+  std::function<void()> handle_background_poll_;
   ProgressThread progress_thread_{[this] { return make_background_progress(); }, false};
 };
 

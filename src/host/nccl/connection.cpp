@@ -1,29 +1,57 @@
 #include "host/nccl/connection.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 #include "base/error.hpp"
 #include "host/nccl/polled_copy.hpp"
 
 namespace spray::nccl {
-namespace {
 
-constexpr const char* kAbortCause = "the communicator was aborted";
-
-// Makes progress unless `request` has succeeded. A later failure does not undo a success.
-bool poll_request(messaging::GroupEndpoint& endpoint, const messaging::Request& request) {
-  if (!request.is_done) {
-    endpoint.make_progress();
-  }
-  return request.is_done;
+Connection::Connection(EndpointPointer endpoint) : endpoint_(std::move(endpoint)) {
+  static std::atomic<std::uint64_t> next_connection_id = 0;
+  state_.handle.connection_id = next_connection_id++;
+  std::memcpy(state_.handle.name.data(), &endpoint_->get_group().get_name(),
+              state_.handle.name.size());
+  endpoint_->add_connection(state_);
 }
 
-}  // namespace
+Connection::Connection(EndpointPointer endpoint, const Handle& handle)
+    : endpoint_(std::move(endpoint)) {
+  state_.handle = handle;
+  state_.is_sender = true;
+  messaging::Name& peer = state_.peer.emplace();
+  std::memcpy(static_cast<void*>(&peer), handle.name.data(), handle.name.size());
+  if (handle.version != Handle{}.version || !peer.is_valid()) {
+    throw InputError(
+        "the peer's handle is not that of this version of the spray plug-in; every rank needs the "
+        "same plug-in");
+  }
+  endpoint_->add_connection(state_);
+}
+
+Connection::~Connection() {
+  abort_transfers(nullptr);
+  endpoint_->remove_connection(state_);
+}
+
+// Makes progress unless the transfer has succeeded. A later failure does not undo a success.
+bool Connection::poll_transfer(const Transfer& transfer) {
+  if (!transfer.request.is_done) {
+    endpoint_->make_progress();
+  }
+  if (transfer.request.is_done) {
+    return true;
+  }
+  if (transfer.index >= state_.peer_message_count) {
+    constexpr const char* kCause = "a transfer waits for a peer that has closed its connection";
+    endpoint_->get_group().fail_group(kCause);
+    throw messaging::PeerError(kCause);
+  }
+  return false;
+}
 
 std::optional<std::size_t> Connection::Transfer::test_completion() {
-  if (!poll_request(*connection->endpoint_, request)) {
+  if (!connection->poll_transfer(*this)) {
     return std::nullopt;
   }
   if (polled_destination != nullptr) {
@@ -39,35 +67,42 @@ Connection::Transfer* Connection::find_free_transfer() {
   return transfer == transfers_.end() ? nullptr : transfer;
 }
 
+Connection::Transfer* Connection::begin_transfer(Transfer& transfer, const void* registration) {
+  transfer.connection = this;
+  transfer.index = state_.message_count++;
+  transfer.registration = registration;
+  return &transfer;
+}
+
 Connection::Transfer* Connection::post_send(std::span<const std::byte> buffer,
                                             const void* registration) {
   Transfer* transfer = find_free_transfer();
-  if (transfer == nullptr || !endpoint_->post_send(peer_, tag_, buffer, transfer->request)) {
+  if (transfer == nullptr ||
+      !endpoint_->get_group().post_send(*state_.peer, state_.handle.get_tag(), buffer,
+                                        transfer->request)) {
     endpoint_->make_progress();
     return nullptr;
   }
-  transfer->connection = this;
-  transfer->registration = registration;
-  return transfer;
+  return begin_transfer(*transfer, registration);
 }
 
 Connection::Transfer* Connection::post_receive(std::span<std::byte> buffer,
                                                const void* registration, int peer_rank,
-                                               bool is_polled) {
+                                               bool is_marked) {
   Transfer* transfer = find_free_transfer();
   if (transfer == nullptr) {
     return nullptr;
   }
+  const bool is_polled = is_marked || !endpoint_->has_marked_receives();
   transfer->polled_destination = is_polled ? buffer.data() : nullptr;
   if (is_polled) {
     transfer->staging_buffer.resize(std::max(transfer->staging_buffer.size(), buffer.size()));
     buffer = std::span(transfer->staging_buffer).first(buffer.size());
   }
   transfer->request.peer_rank = peer_rank;
-  endpoint_->post_receive(&peer_, tag_, buffer, transfer->request);
-  transfer->connection = this;
-  transfer->registration = registration;
-  return transfer;
+  endpoint_->get_group().post_receive(&*state_.peer, state_.handle.get_tag(), buffer,
+                                      transfer->request);
+  return begin_transfer(*transfer, registration);
 }
 
 void Connection::abort_transfers(const void* registration) {
@@ -76,43 +111,8 @@ void Connection::abort_transfers(const void* registration) {
            (registration == nullptr || transfer.registration == registration);
   };
   if (std::ranges::any_of(transfers_, is_affected)) {
-    endpoint_->fail_group(kAbortCause);
+    endpoint_->get_group().fail_group("the communicator was aborted");
   }
-}
-
-ConnectionSetup::ConnectionSetup(EndpointPointer endpoint) : endpoint_(std::move(endpoint)) {
-  static std::atomic<std::uint64_t> next_connection_id = 0;
-  handle_.connection_id = next_connection_id++;
-  std::memcpy(handle_.name.data(), &endpoint_->get_name(), handle_.name.size());
-  endpoint_->post_receive(nullptr, handle_.get_setup_tag(),
-                          std::as_writable_bytes(std::span(&peer_, 1)), request_);
-  is_posted_ = true;
-}
-
-ConnectionSetup::ConnectionSetup(EndpointPointer endpoint, const Handle& handle)
-    : endpoint_(std::move(endpoint)), handle_(handle) {
-  std::memcpy(static_cast<void*>(&peer_), handle.name.data(), handle.name.size());
-  if (!peer_.is_valid()) {
-    throw InputError(
-        fmt::format("the peer's handle is not that of a spray plug-in with protocol "
-                    "version {}; every rank needs the same plug-in",
-                    messaging::kProtocolVersion));
-  }
-}
-
-ConnectionSetup::~ConnectionSetup() {
-  if (is_posted_ && !endpoint_->cancel_receive(request_)) {
-    endpoint_->fail_group(kAbortCause);
-  }
-}
-
-std::unique_ptr<Connection> ConnectionSetup::poll_connection() {
-  is_posted_ = is_posted_ ||
-               endpoint_->post_send(peer_, handle_.get_setup_tag(),
-                                    std::as_bytes(std::span(&endpoint_->get_name(), 1)), request_);
-  return poll_request(*endpoint_, request_)
-             ? std::make_unique<Connection>(endpoint_, peer_, handle_.get_data_tag())
-             : nullptr;
 }
 
 }  // namespace spray::nccl

@@ -6,47 +6,56 @@
 
 namespace spray::nccl {
 
-Context::~Context() {
+void Context::finalize_communicator() {
+  const std::lock_guard lock(mutex_);
   if (const EndpointPointer endpoint = endpoint_.lock()) {
-    endpoint->fail_group("the communicator was destroyed");
+    endpoint->close_after_connections();
   }
+  std::erase_if(pending_senders_, [](const auto& entry) { return entry.second->has_failed(); });
 }
 
 EndpointPointer Context::open_endpoint() {
-  if (EndpointPointer endpoint = endpoint_.lock(); endpoint && !endpoint->has_failed()) {
+  if (EndpointPointer endpoint = endpoint_.lock();
+      endpoint && !endpoint->get_group().has_failed()) {
     return endpoint;
   }
   std::string addresses = backend::resolve_text(nullptr, "SPRAY_ADDRESSES");
   if (addresses.empty()) {
     addresses =
-        select_interface(list_interfaces(), backend::resolve_text(nullptr, "NCCL_SOCKET_IFNAME"));
+        select_interface(list_interfaces(backend::resolve_text(nullptr, "NCCL_SOCKET_FAMILY")),
+                         backend::resolve_text(nullptr, "NCCL_SOCKET_IFNAME"));
   }
   auto settings = messaging::EndpointSettings::read_environment(nullptr, messaging::kTcpTimeoutMs);
   settings.options.addresses = addresses.c_str();
   settings.log_error = log_error;
-  auto endpoint = std::make_shared<messaging::GroupEndpoint>(settings);
+  // This variable, unless it is 1, may keep NCCL from marking the receives whose payload it polls.
+  const bool has_marked_receives =
+      backend::resolve_text(nullptr, "NCCL_NET_OPTIONAL_RECV_COMPLETION", "1") == "1";
+  auto endpoint = std::make_shared<Endpoint>(settings, has_marked_receives);
   endpoint_ = endpoint;
   const std::string cluster = backend::resolve_text(nullptr, "SPRAY_CLUSTER");
   log_information(cluster.empty() ? "UDP on " + addresses : "the simulated cluster at " + cluster);
   return endpoint;
 }
 
-std::unique_ptr<ConnectionSetup> Context::open_listener() {
+std::unique_ptr<Connection> Context::open_listener() {
   const std::lock_guard lock(mutex_);
-  return std::make_unique<ConnectionSetup>(open_endpoint());
+  return std::make_unique<Connection>(open_endpoint());
 }
 
 std::unique_ptr<Connection> Context::connect_sender(const Handle& handle) {
   const std::lock_guard lock(mutex_);
-  auto setup = pending_senders_.find(handle);
-  if (setup == pending_senders_.end()) {
-    setup = pending_senders_.try_emplace(handle, open_endpoint(), handle).first;
+  auto node = pending_senders_.extract(handle);
+  if (node.empty()) {
+    node = pending_senders_.extract(
+        pending_senders_.emplace(handle, std::make_unique<Connection>(open_endpoint(), handle))
+            .first);
   }
-  std::unique_ptr<Connection> connection = setup->second.poll_connection();
-  if (connection) {
-    pending_senders_.erase(setup);
+  if (node.mapped()->poll_setup()) {
+    return std::move(node.mapped());
   }
-  return connection;
+  pending_senders_.insert(std::move(node));
+  return nullptr;
 }
 
 }  // namespace spray::nccl

@@ -13,20 +13,22 @@ class Context {
   Context() = default;
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
-  // Also closes the endpoint under the listeners that an aborted communicator has not closed.
-  ~Context();
 
-  [[nodiscard]] std::unique_ptr<ConnectionSetup> open_listener();
+  // Closes the endpoint once it has no established connection, also under the listeners that an
+  // aborted communicator has not closed.
+  void finalize_communicator();
 
-  // Returns null until the listener has the sender's name.
+  [[nodiscard]] std::unique_ptr<Connection> open_listener();
+
+  // Returns null until the listener has the sender's name. An error concerns only this connection.
   [[nodiscard]] std::unique_ptr<Connection> connect_sender(const Handle& handle);
 
  private:
   EndpointPointer open_endpoint();
 
   std::mutex mutex_;
-  std::weak_ptr<messaging::GroupEndpoint> endpoint_;
-  std::map<Handle, ConnectionSetup> pending_senders_;
+  std::weak_ptr<Endpoint> endpoint_;
+  std::map<Handle, std::unique_ptr<Connection>> pending_senders_;
 };
 
 }  // namespace spray::nccl

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <ifaddrs.h>
 #include <net/if.h>
+#include <netinet/in.h>
 
 #include <algorithm>
 #include <memory>
@@ -30,9 +31,18 @@ bool passes_filter(std::string_view name, std::string_view filter) {
   return std::ranges::any_of(std::views::split(filter, ','), is_match) != is_negated;
 }
 
+bool is_usable_address(const sockaddr* address, std::string_view family_name) {
+  const int family = address == nullptr ? AF_UNSPEC : address->sa_family;
+  if (family == AF_INET6) {
+    return family_name != "AF_INET" &&
+           !IN6_IS_ADDR_LINKLOCAL(&reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr);
+  }
+  return family == AF_INET && family_name != "AF_INET6";
+}
+
 }  // namespace
 
-std::vector<std::string> list_interfaces() {
+std::vector<std::string> list_interfaces(std::string_view family_name) {
   ifaddrs* list = nullptr;
   if (getifaddrs(&list) != 0) {
     throw std::system_error(errno, std::generic_category(), "getifaddrs");
@@ -40,8 +50,7 @@ std::vector<std::string> list_interfaces() {
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
   std::vector<std::string> names;
   for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    const int family = entry->ifa_addr == nullptr ? AF_UNSPEC : entry->ifa_addr->sa_family;
-    if ((family == AF_INET || family == AF_INET6) && (entry->ifa_flags & IFF_RUNNING) != 0) {
+    if (is_usable_address(entry->ifa_addr, family_name) && (entry->ifa_flags & IFF_RUNNING) != 0) {
       names.emplace_back(entry->ifa_name);
     }
   }

@@ -1,9 +1,9 @@
 // The tables that NCCL loads, and the translation of their calls.
 
 #include <cstring>
+#include <list>
 
 #include "base/error.hpp"
-#include "host/backend/options.hpp"
 #include "host/nccl/context.hpp"
 #include "host/nccl/log.hpp"
 
@@ -11,6 +11,9 @@ namespace spray::nccl {
 namespace {
 
 constexpr const char* kNetworkName = "spray";
+
+// It owns the connection until `accept` returns that.
+using Listener = std::unique_ptr<Connection>;
 
 // Lets no exception reach NCCL.
 template <typename Function>
@@ -31,11 +34,24 @@ Result run_call(Function function) noexcept {
   }
 }
 
+// No context is freed. NCCL's threads may outlive `main`, and NCCL 2.28.3 uses a communicator's
+// context after its `finalize`, for the communicators that were split from it.
+Context* allocate_context() {
+  static std::mutex mutex;
+  static auto* contexts = new std::list<Context>;
+  const std::lock_guard lock(mutex);
+  return &contexts->emplace_back();
+}
+
 // Only a failure of `initialize` would make NCCL fall back to TCP, so the endpoint opens later.
 Result create_context(void** context, std::uint64_t /*communicator_id*/, void* /*configuration*/,
                       Logger logger, void* /*profiler*/) {
   nccl_logger = logger;
-  return run_call([&] { *context = new Context; });
+  return run_call([&] { *context = allocate_context(); });
+}
+
+Result finalize_context(void* context) {
+  return run_call([&] { static_cast<Context*>(context)->finalize_communicator(); });
 }
 
 template <typename Object>
@@ -66,9 +82,9 @@ Result get_properties(int /*device*/, PropertiesV10* properties) {
 
 Result open_listener(void* context, int /*device*/, void* handle, void** listener) {
   return run_call([&] {
-    std::unique_ptr<ConnectionSetup> setup = static_cast<Context*>(context)->open_listener();
-    std::memcpy(handle, &setup->get_handle(), sizeof(Handle));
-    *listener = setup.release();
+    auto result = std::make_unique<Listener>(static_cast<Context*>(context)->open_listener());
+    std::memcpy(handle, &(*result)->get_handle(), sizeof(Handle));
+    *listener = result.release();
   });
 }
 
@@ -81,8 +97,11 @@ Result connect_sender(void* context, int /*device*/, void* handle_bytes, void** 
 }
 
 Result accept_sender(void* listener, void** connection, void** /*offload*/) {
-  return run_call(
-      [&] { *connection = static_cast<ConnectionSetup*>(listener)->poll_connection().release(); });
+  return run_call([&] {
+    Listener& receiver = *static_cast<Listener*>(listener);
+    SPRAY_CHECK(receiver != nullptr);
+    *connection = receiver->poll_setup() ? receiver.release() : nullptr;
+  });
 }
 
 // Each receive registers its own range, so a registration only names the transfers that use it.
@@ -108,22 +127,16 @@ Result post_send(void* connection, void* buffer, std::size_t size, int /*tag*/, 
   });
 }
 
-// This variable, unless it is 1, may keep NCCL from marking the receives whose payload it polls.
-bool marks_polled_receives() {
-  return backend::resolve_text(nullptr, "NCCL_NET_OPTIONAL_RECV_COMPLETION", "1") == "1";
-}
-
 // NCCL's tag is the sender's rank.
 // NOLINTNEXTLINE(readability-non-const-parameter): the table prescribes the types.
 Result post_receive(void* connection, int buffer_count, void** buffers, std::size_t* sizes,
                     int* tags, void** registrations, void** /*profilers*/, void** request) {
   return run_call([&] {
     SPRAY_CHECK(buffer_count == 1);
-    const bool is_polled =
-        reinterpret_cast<std::uintptr_t>(*request) == kPolledPayload || !marks_polled_receives();
+    const bool is_marked = reinterpret_cast<std::uintptr_t>(*request) == kPolledPayload;
     *request = static_cast<Connection*>(connection)
                    ->post_receive({static_cast<std::byte*>(*buffers), *sizes}, *registrations,
-                                  *tags, is_polled);
+                                  *tags, is_marked);
   });
 }
 
@@ -138,20 +151,19 @@ Result test_request(void* request, int* is_done, int* size) {
   });
 }
 
-constexpr ConnectionFunctions kConnectionFunctions = {
-    .accept = accept_sender,
-    .register_memory = register_memory,
-    .deregister_memory = deregister_memory,
-    .post_send = post_send,
-    .post_receive = post_receive,
-    .test_request = test_request,
-    .close_sender = delete_object<Connection>,
-    .close_receiver = delete_object<Connection>,
-    .close_listener = delete_object<ConnectionSetup>};
+constexpr ConnectionFunctions kConnectionFunctions = {.accept = accept_sender,
+                                                      .register_memory = register_memory,
+                                                      .deregister_memory = deregister_memory,
+                                                      .post_send = post_send,
+                                                      .post_receive = post_receive,
+                                                      .test_request = test_request,
+                                                      .close_sender = delete_object<Connection>,
+                                                      .close_receiver = delete_object<Connection>,
+                                                      .close_listener = delete_object<Listener>};
 
-// Version 10 names no communicator, so all share this context. NCCL's threads may outlive `main`.
+// Version 10 names no communicator, so all share this context.
 Context* get_shared_context() {
-  static auto* context = new Context;
+  static Context* const context = allocate_context();
   return context;
 }
 
@@ -170,7 +182,7 @@ extern "C" SPRAY_EXPORT constinit const PluginV11 ncclNetPlugin_v11 = {
     .listen = open_listener,
     .connect = connect_sender,
     .functions = kConnectionFunctions,
-    .finalize = delete_object<Context>};
+    .finalize = finalize_context};
 
 extern "C" SPRAY_EXPORT constinit const PluginV10 ncclNetPlugin_v10 = {
     .name = kNetworkName,

@@ -1,5 +1,7 @@
 #include "host/torch/backend.hpp"
 
+#include "base/hash.hpp"
+
 namespace spray::torch_backend {
 namespace {
 
@@ -72,6 +74,7 @@ Backend::Backend(std::shared_ptr<collectives::Group> group, std::chrono::millise
 }
 
 void Backend::shutdown() {
+  std::ignore = wait_for_earlier_callbacks(options_->timeout);
   group_->wait_for_collectives();
   group_->abort_group("the process group was destroyed");
 }
@@ -100,14 +103,17 @@ void Backend::check_whole(const at::Tensor& whole, const at::Tensor& part) const
 }
 
 WorkPointer Backend::submit_collective(OpType type, const std::string& detail, Tensors outputs,
-                                       std::chrono::milliseconds timeout,
+                                       Tensors inputs, std::chrono::milliseconds timeout,
                                        std::vector<Phase> phases) {
-  const auto work = c10::make_intrusive<Work>(rank_, type, ++collective_count_, std::move(outputs));
+  timeout = timeout == c10d::kUnsetTimeout ? options_->timeout : timeout;
+  const auto work = c10::make_intrusive<Work>(rank_, type, outputs, timeout, group_);
+  work->wait_for_order();
+  work->set_sequence_number(++collective_count_);
   group_->submit_job(
       {.name = c10d::opTypeToString(type) + detail,
-       .phases = bind_phases(std::move(phases)),
+       .phases = bind_phases(std::move(phases), std::move(outputs), std::move(inputs)),
        .finish = [work](const std::exception_ptr& error) { work->finish_work(error); },
-       .timeout = timeout == c10d::kUnsetTimeout ? options_->timeout : timeout});
+       .timeout = timeout});
   return work;
 }
 
@@ -117,7 +123,7 @@ WorkPointer Backend::broadcast(Tensors& tensors, const c10d::BroadcastOptions& o
     return make_broadcast(
         member, member.rank == root ? views.view_input(tensor) : views.view_output(tensor), root);
   };
-  return submit_collective(OpType::BROADCAST, describe_types(tensors), tensors, options.timeout,
+  return submit_collective(OpType::BROADCAST, describe_types(tensors), tensors, {}, options.timeout,
                            {phase});
 }
 
@@ -127,11 +133,9 @@ WorkPointer Backend::allreduce(Tensors& tensors, const c10d::AllreduceOptions& o
   }
   const at::Tensor& tensor = get_only_tensor(tensors);
   const Reduction reduction = make_reduction(options.reduceOp, tensor.scalar_type(), size_);
-  const auto phase = [=, member = member_](TensorViews& views) {
-    return make_all_reduce(member, views.view_output(tensor), reduction);
-  };
   return submit_collective(OpType::ALLREDUCE, describe_reduction(tensors, options.reduceOp),
-                           tensors, options.timeout, {phase});
+                           tensors, {}, options.timeout,
+                           make_dense_all_reduce(member_, tensor, reduction));
 }
 
 WorkPointer Backend::allreduce_sparse(Tensors& tensors, const c10d::AllreduceOptions& options) {
@@ -139,8 +143,9 @@ WorkPointer Backend::allreduce_sparse(Tensors& tensors, const c10d::AllreduceOpt
   TORCH_CHECK(tensor.is_sparse() && tensor.is_cpu() && options.reduceOp.op_ == c10d::ReduceOp::SUM,
               "spray: a sparse all-reduce needs ReduceOp.SUM, and a COO tensor on the CPU");
   return submit_collective(OpType::_ALLREDUCE_SPARSE,
-                           c10::str(describe_types(tensors), " ", tensor.sizes()), tensors,
-                           options.timeout, make_sparse_sum(member_, tensor));
+                           c10::str(describe_types(tensors), " ", tensor.sizes(), " with ",
+                                    tensor.sparse_dim(), " sparse dimensions"),
+                           tensors, {}, options.timeout, make_sparse_sum(member_, tensor));
 }
 
 WorkPointer Backend::allreduce_coalesced(Tensors& tensors,
@@ -152,16 +157,25 @@ WorkPointer Backend::allreduce_coalesced(Tensors& tensors,
   const Reduction reduction = make_reduction(options.reduceOp, tensors[0].scalar_type(), size_);
   const auto joined = std::make_shared<at::Tensor>();
   const auto reduce_joined = [=, member = member_](TensorViews& views) {
-    *joined = at::flatten_dense_tensors(tensors);
-    return make_all_reduce(member, views.view_output(*joined), reduction);
+    *joined =
+        at::cat(c10::fmap(tensors, [](const at::Tensor& tensor) { return tensor.reshape(-1); }));
+    Schedule schedule = make_all_reduce(member, views.view_output(*joined), reduction);
+    for (const at::Tensor& tensor : tensors) {
+      schedule.signature = hash_values(schedule.signature, tensor.numel());
+    }
+    return schedule;
   };
   const auto copy_results = [=](TensorViews&) {
-    at::_foreach_copy_(tensors, at::unflatten_dense_tensors(*joined, tensors));
+    std::int64_t offset = 0;
+    for (const at::Tensor& tensor : tensors) {
+      copy_result(tensor, joined->narrow(0, offset, tensor.numel()).view(tensor.sizes()));
+      offset += tensor.numel();
+    }
     return Schedule{};
   };
   return submit_collective(OpType::ALLREDUCE_COALESCED,
-                           describe_reduction(tensors, options.reduceOp), tensors, options.timeout,
-                           {reduce_joined, copy_results});
+                           describe_reduction(tensors, options.reduceOp), tensors, {},
+                           options.timeout, {reduce_joined, copy_results});
 }
 
 WorkPointer Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& options) {
@@ -174,7 +188,7 @@ WorkPointer Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& options
                        root, reduction);
   };
   return submit_collective(OpType::REDUCE, describe_reduction(tensors, options.reduceOp), tensors,
-                           options.timeout, {phase});
+                           {}, options.timeout, {phase});
 }
 
 WorkPointer Backend::allgather(std::vector<Tensors>& outputs, Tensors& inputs,
@@ -201,8 +215,8 @@ WorkPointer Backend::allgather_coalesced(std::vector<Tensors>& outputs, Tensors&
       return make_all_gather(member, views.view_outputs(parts), views.view_input(input));
     });
   }
-  return submit_collective(OpType::ALLGATHER, describe_types(inputs), results, options.timeout,
-                           phases);
+  return submit_collective(OpType::ALLGATHER, describe_types(inputs), results, inputs,
+                           options.timeout, phases);
 }
 
 WorkPointer Backend::_allgather_base(at::Tensor& output, at::Tensor& input,
@@ -225,8 +239,8 @@ WorkPointer Backend::allgather_into_tensor_coalesced(Tensors& outputs, Tensors& 
                                  views.view_input(input));
         });
   }
-  return submit_collective(OpType::ALLGATHER, describe_types(inputs), outputs, options.timeout,
-                           phases);
+  return submit_collective(OpType::ALLGATHER, describe_types(inputs), outputs, inputs,
+                           options.timeout, phases);
 }
 
 WorkPointer Backend::reduce_scatter(Tensors& outputs, std::vector<Tensors>& inputs,
@@ -240,7 +254,7 @@ WorkPointer Backend::reduce_scatter(Tensors& outputs, std::vector<Tensors>& inpu
                                reduction);
   };
   return submit_collective(OpType::REDUCE_SCATTER, describe_reduction(outputs, options.reduceOp),
-                           outputs, options.timeout, {phase});
+                           outputs, parts, options.timeout, {phase});
 }
 
 WorkPointer Backend::_reduce_scatter_base(at::Tensor& output, at::Tensor& input,
@@ -266,7 +280,7 @@ WorkPointer Backend::reduce_scatter_tensor_coalesced(Tensors& outputs, Tensors& 
     });
   }
   return submit_collective(OpType::REDUCE_SCATTER, describe_reduction(outputs, options.reduceOp),
-                           outputs, options.timeout, phases);
+                           outputs, inputs, options.timeout, phases);
 }
 
 WorkPointer Backend::gather(std::vector<Tensors>& outputs, Tensors& inputs,
@@ -281,7 +295,8 @@ WorkPointer Backend::gather(std::vector<Tensors>& outputs, Tensors& inputs,
   const auto phase = [=, member = member_](TensorViews& views) {
     return make_gather(member, views.view_outputs(parts), views.view_input(input), root);
   };
-  return submit_collective(OpType::GATHER, describe_types(inputs), parts, options.timeout, {phase});
+  return submit_collective(OpType::GATHER, describe_types(inputs), parts, inputs, options.timeout,
+                           {phase});
 }
 
 WorkPointer Backend::scatter(Tensors& outputs, std::vector<Tensors>& inputs,
@@ -296,8 +311,8 @@ WorkPointer Backend::scatter(Tensors& outputs, std::vector<Tensors>& inputs,
   const auto phase = [=, member = member_](TensorViews& views) {
     return make_scatter(member, views.view_output(output), views.view_inputs(parts), root);
   };
-  return submit_collective(OpType::SCATTER, describe_types(outputs), outputs, options.timeout,
-                           {phase});
+  return submit_collective(OpType::SCATTER, describe_types(outputs), outputs, parts,
+                           options.timeout, {phase});
 }
 
 WorkPointer Backend::alltoall_base(at::Tensor& output, at::Tensor& input,
@@ -312,13 +327,11 @@ WorkPointer Backend::alltoall_base(at::Tensor& output, at::Tensor& input,
   TORCH_CHECK(output_sizes[rank_] == input_sizes[rank_], "spray: rank ", rank_, " sends itself ",
               input_sizes[rank_], " bytes, but expects ", output_sizes[rank_]);
   const auto phase = [=, member = member_](TensorViews& views) {
-    // A part could otherwise arrive before the one in its place has left.
-    const at::Tensor source = output.is_alias_of(input) ? input.clone() : input;
     return make_all_to_all(member, split_bytes(views.view_output(output), output_sizes),
-                           split_bytes(views.view_input(source), input_sizes));
+                           split_bytes(views.view_input(input), input_sizes));
   };
-  return submit_collective(OpType::ALLTOALL, describe_types({input}), {output}, options.timeout,
-                           {phase});
+  return submit_collective(OpType::ALLTOALL, describe_types({input}), {output}, {input},
+                           options.timeout, {phase});
 }
 
 WorkPointer Backend::alltoall(Tensors& outputs, Tensors& inputs,
@@ -329,13 +342,13 @@ WorkPointer Backend::alltoall(Tensors& outputs, Tensors& inputs,
   const auto phase = [=, member = member_](TensorViews& views) {
     return make_all_to_all(member, views.view_outputs(outputs), views.view_inputs(inputs));
   };
-  return submit_collective(OpType::ALLTOALL, describe_types(inputs), outputs, options.timeout,
-                           {phase});
+  return submit_collective(OpType::ALLTOALL, describe_types(inputs), outputs, inputs,
+                           options.timeout, {phase});
 }
 
 WorkPointer Backend::barrier(const c10d::BarrierOptions& options) {
   const auto phase = [member = member_](TensorViews&) { return make_barrier(member); };
-  return submit_collective(OpType::BARRIER, "", {}, options.timeout, {phase});
+  return submit_collective(OpType::BARRIER, "", {}, {}, options.timeout, {phase});
 }
 
 // In an exchange of all pairs, a timeout names a rank that has not arrived.
@@ -344,30 +357,25 @@ void Backend::monitoredBarrier(const c10d::BarrierOptions& options, bool /*waits
     const std::vector<Bytes> parts(member.rank_count);
     return make_all_to_all(member, parts, parts);
   };
-  submit_collective(OpType::BARRIER, " of all pairs", {}, options.timeout, {phase})->wait();
+  submit_collective(OpType::BARRIER, " of all pairs", {}, {}, options.timeout, {phase})->wait();
 }
 
 // A receive may be posted long before its message, so only a wait for it has a timeout.
 WorkPointer Backend::submit_transfer(OpType type, Tensors& tensors, int peer_rank, int tag) {
-  const auto work = c10::make_intrusive<Work>(rank_, type, collective_count_, tensors);
+  const auto work = c10::make_intrusive<Work>(rank_, type, tensors, options_->timeout, group_);
+  work->set_sequence_number(collective_count_);
   const auto phase = [=, tensor = get_only_tensor(tensors)](TensorViews& views) {
     using collectives::Message;
+    const auto signature = static_cast<std::uint64_t>(tensor.scalar_type());
     return collectives::make_single_step(
         type == OpType::SEND
-            ? collectives::Step{.send = Message{peer_rank, views.view_input(tensor)}}
-            : collectives::Step{.receive = Message{peer_rank, views.view_output(tensor)},
+            ? collectives::Step{.send = Message{peer_rank, views.view_input(tensor), signature}}
+            : collectives::Step{.receive = Message{peer_rank, views.view_output(tensor), signature},
                                 .finish = [work](int rank) { work->set_source_rank(rank); }});
   };
-  const std::string name = c10d::opTypeToString(type);
-  const std::chrono::milliseconds timeout = options_->timeout;
-  work->set_wait_timeout(timeout, [name, timeout, weak_group = std::weak_ptr(group_)] {
-    if (const auto group = weak_group.lock()) {
-      group->abort_group(c10::str(name, " has exceeded its timeout of ", timeout.count(), " ms"));
-    }
-  });
   group_->submit_job(
-      {.name = name,
-       .phases = bind_phases({phase}),
+      {.name = c10d::opTypeToString(type),
+       .phases = bind_phases({phase}, {}, {}),
        .finish = [work](const std::exception_ptr& error) { work->finish_work(error); },
        .tag = static_cast<std::uint32_t>(tag)});
   return work;

@@ -68,7 +68,8 @@ class Backend final : public c10d::Backend {
 
   // `detail` has the arguments, besides the sizes and the root, on which the ranks must agree.
   WorkPointer submit_collective(c10d::OpType type, const std::string& detail, Tensors outputs,
-                                std::chrono::milliseconds timeout, std::vector<Phase> phases);
+                                Tensors inputs, std::chrono::milliseconds timeout,
+                                std::vector<Phase> phases);
   WorkPointer submit_transfer(c10d::OpType type, Tensors& tensors, int peer_rank, int tag);
 
   std::shared_ptr<collectives::Group> group_;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "host/torch/backend.hpp"
+#include "host/torch/interpreter_lock.hpp"
 
 namespace spray::torch_backend {
 namespace {
@@ -26,23 +27,29 @@ void delete_group(Group* group, pid_t owner_id) {
   if (getpid() != owner_id) {
     return;
   }
-  std::optional<python::gil_scoped_release> release;
-  if (Py_IsInitialized() != 0 && PyGILState_Check() != 0) {
-    release.emplace();
-  }
+  const InterpreterLockRelease release;
   delete group;
 }
 
 // No thread may take the interpreter's lock during its finalization, and a peer may still need the
-// last acknowledgement, which a close delivers.
+// last acknowledgement, which a close delivers. Unless an exception has ended the program, the
+// submitted collectives finish first, since the peers may wait for them.
 void close_groups() {
   const auto groups = std::exchange(open_groups, {});
+  const bool is_normal_exit = PySys_GetObject("last_value") == nullptr;
   const python::gil_scoped_release release;
-  for (const std::weak_ptr<Group>& weak_group : groups) {
-    if (const std::shared_ptr<Group> group = weak_group.lock()) {
-      group->abort_group("the process exits");
+  const auto visit_groups = [&](const auto& function) {
+    for (const std::weak_ptr<Group>& weak_group : groups) {
+      if (const std::shared_ptr<Group> group = weak_group.lock()) {
+        function(*group);
+      }
     }
+  };
+  if (is_normal_exit) {
+    std::ignore = wait_for_earlier_callbacks(std::chrono::milliseconds{kMaxTimeoutMs});
+    visit_groups([](Group& group) { group.wait_for_collectives(); });
   }
+  visit_groups([](Group& group) { group.abort_group("the process exits"); });
   Work::wait_for_callbacks();
 }
 
@@ -79,10 +86,14 @@ c10::intrusive_ptr<c10d::Backend> create_backend(int rank, std::size_t thread_co
 
 PYBIND11_MODULE(_backend, module) {
   module.def("create_backend", create_backend);
-  python::module_::import("atexit").attr("register")(python::cpp_function(close_groups));
+  // Any exit handler may call a collective. The interpreter releases the handlers' arguments when
+  // all have run, and before its finalization.
+  python::module_::import("atexit").attr("register")(python::module_::import("builtins").attr("id"),
+                                                     python::capsule(close_groups));
   const python::cpp_function forget_threads([] {
     open_groups.clear();
     Work::forget_callbacks();
+    forget_pending_futures();
   });
   python::module_::import("os").attr("register_at_fork")(python::arg("after_in_child") =
                                                              forget_threads);

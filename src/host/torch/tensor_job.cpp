@@ -2,123 +2,98 @@
 
 #include <ATen/ATen.h>
 
+#include <numeric>
+
+#include "base/hash.hpp"
+
 namespace spray::torch_backend {
 namespace {
 
 using collectives::Bytes;
 using collectives::Schedule;
 
-// Parameters and inference tensors would otherwise refuse a change in place.
-using RawAccessGuard = at::AutoDispatchBelowADInplaceOrView;
-
-at::Tensor make_plain_tensor(const at::Tensor& tensor) {
-  return tensor.resolve_conj().resolve_neg().contiguous();
-}
-
-Bytes get_bytes(const void* data, const at::Tensor& tensor) {
-  return {static_cast<std::byte*>(const_cast<void*>(data)), tensor.nbytes()};
-}
-
-using Combiner = at::Tensor& (*)(at::Tensor& output, const at::Tensor&, const at::Tensor&);
-
-Combiner select_combiner(c10d::ReduceOp::RedOpType operation, at::ScalarType type) {
-  const bool is_integral = at::isIntegralType(type, /*includeBool=*/true);
-  const auto select_bitwise = [&](Combiner combiner) {
-    TORCH_CHECK(is_integral, "spray: a bitwise reduction needs integers, not ", type);
-    return combiner;
-  };
-  switch (operation) {
-    case c10d::ReduceOp::AVG:
-      TORCH_CHECK(type != at::kBool, "spray: ReduceOp.AVG does not apply to ", type);
-      [[fallthrough]];
-    case c10d::ReduceOp::SUM:
-      return
-          [](at::Tensor& output, const at::Tensor& left, const at::Tensor& right) -> at::Tensor& {
-            return at::add_out(output, left, right);
-          };
-    case c10d::ReduceOp::PRODUCT:
-      return at::mul_out;
-    case c10d::ReduceOp::MIN:
-      return at::minimum_out;
-    case c10d::ReduceOp::MAX:
-      return at::maximum_out;
-    case c10d::ReduceOp::BAND:
-      return select_bitwise(at::bitwise_and_out);
-    case c10d::ReduceOp::BOR:
-      return select_bitwise(at::bitwise_or_out);
-    case c10d::ReduceOp::BXOR:
-      return select_bitwise(at::bitwise_xor_out);
-    default:
-      TORCH_CHECK(false, "spray: ReduceOp.PREMUL_SUM is not supported; multiply, and then use SUM");
+// A view of a tensor's distinct elements, in the order of its memory unless that has gaps.
+struct MemoryOrder {
+  explicit MemoryOrder(const at::Tensor& tensor) : view(collapse_repeated_dimensions(tensor)) {
+    if (!view.is_contiguous() && view.is_non_overlapping_and_dense()) {
+      layout = hash_dimensions(view);
+      std::vector<std::int64_t> dimensions(view.dim());
+      std::iota(dimensions.begin(), dimensions.end(), 0);
+      std::ranges::sort(dimensions, std::greater{},
+                        [&](std::int64_t dimension) { return view.stride(dimension); });
+      view = view.permute(dimensions);
+    }
+    if (view.numel() != tensor.numel()) {
+      layout = hash_values(layout, hash_dimensions(tensor));
+    }
   }
+
+  static std::uint64_t hash_dimensions(const at::Tensor& tensor) {
+    std::uint64_t hash = 0;
+    for (std::int64_t dimension = 0; dimension < tensor.dim(); ++dimension) {
+      if (tensor.size(dimension) != 1) {
+        hash = hash_values(hash, tensor.size(dimension), tensor.stride(dimension));
+      }
+    }
+    return hash;
+  }
+
+  at::Tensor view;
+  std::uint64_t layout = 0;  // 0 is the order of the indices.
+};
+
+// PyTorch cannot add sparse tensors of float16 or bool.
+at::Tensor add_sparse_parts(const Tensors& indices, const Tensors& values, at::IntArrayRef sizes) {
+  const at::ScalarType type = values.front().scalar_type();
+  const at::ScalarType sum_type = type == at::kHalf || type == at::kBool ? at::kFloat : type;
+  const auto options = at::TensorOptions(at::kSparse).dtype(sum_type);
+  at::Tensor sum = at::sparse_coo_tensor(
+      indices.front().slice(1, 0, 0), values.front().slice(0, 0, 0).to(sum_type), sizes, options);
+  for (std::size_t index = 0; index < indices.size(); ++index) {
+    sum += at::sparse_coo_tensor(indices[index], values[index].to(sum_type), sizes, options);
+  }
+  return sum.coalesce().to(type);
 }
 
 }  // namespace
 
-Bytes TensorViews::view_input(const at::Tensor& tensor) {
-  const at::Tensor& plain = inputs_.emplace_back(make_plain_tensor(tensor));
-  return get_bytes(plain.const_data_ptr(), plain);
-}
-
-Bytes TensorViews::view_output(const at::Tensor& tensor) {
-  const at::Tensor& plain = outputs_.emplace_back(tensor, make_plain_tensor(tensor)).second;
-  return get_bytes(plain.mutable_data_ptr(), plain);
-}
-
-std::vector<Bytes> TensorViews::view_inputs(const Tensors& tensors) {
-  return c10::fmap(tensors, [this](const at::Tensor& tensor) { return view_input(tensor); });
-}
-
-std::vector<Bytes> TensorViews::view_outputs(const Tensors& tensors) {
-  return c10::fmap(tensors, [this](const at::Tensor& tensor) { return view_output(tensor); });
-}
-
-void TensorViews::release_views() {
-  for (const auto& [original, plain] : outputs_) {
-    if (!original.is_same(plain)) {
-      original.copy_(plain);
-    }
-  }
-  inputs_.clear();
-  outputs_.clear();
-}
-
-std::vector<std::function<Schedule()>> bind_phases(std::vector<Phase> phases) {
-  phases.emplace_back([](TensorViews&) { return Schedule{}; });
+std::vector<std::function<Schedule()>> bind_phases(std::vector<Phase> phases, Tensors outputs,
+                                                   Tensors inputs) {
+  phases.emplace(phases.begin(),
+                 [outputs = std::move(outputs), inputs = std::move(inputs)](TensorViews& views) {
+                   views.separate_tensors(outputs, inputs);
+                   return Schedule{};
+                 });
+  phases.emplace_back([](TensorViews& views) {
+    views.release_views();
+    return Schedule{};
+  });
   const auto views = std::make_shared<TensorViews>();
   return c10::fmap(phases, [&](const Phase& phase) -> std::function<Schedule()> {
     return [views, phase] {
       const RawAccessGuard guard;
-      views->release_views();
       return phase(*views);
     };
   });
 }
 
-collectives::Reduction make_reduction(const c10d::ReduceOp& operation, at::ScalarType type,
-                                      int rank_count) {
-  const Combiner combiner = select_combiner(operation, type);
-  const int divisor = operation.op_ == c10d::ReduceOp::AVG ? rank_count : 1;
-  const std::size_t element_size = at::elementSize(type);
-  const auto combine = [=](Bytes output, Bytes partial, Bytes local, bool is_last) {
-    const RawAccessGuard guard;
-    const auto wrap_bytes = [&](Bytes bytes) {
-      return at::from_blob(bytes.data(), {static_cast<std::int64_t>(bytes.size() / element_size)},
-                           type);
-    };
-    at::Tensor result = wrap_bytes(output);
-    combiner(result, wrap_bytes(partial), wrap_bytes(local));
-    if (is_last && divisor != 1) {
-      result.div_(divisor, result.is_floating_point() || result.is_complex()
-                               ? std::nullopt
-                               : std::optional<std::string_view>("trunc"));
-    }
+// A rank cannot know the others' layouts beforehand, so the first attempt compares them.
+std::vector<Phase> make_dense_all_reduce(collectives::Membership member, const at::Tensor& tensor,
+                                         const collectives::Reduction& reduction) {
+  const auto has_mismatch = std::make_shared<std::atomic<bool>>();
+  const auto reduce_by_address = [=](TensorViews& views) {
+    const MemoryOrder order(tensor);
+    return make_tentative_all_reduce(member, views.view_output(order.view), reduction, order.layout,
+                                     has_mismatch);
   };
-  // A type without that arithmetic throws here, to the caller, and leaves the group usable.
-  alignas(16) std::array<std::byte, 16> element{};
-  const Bytes bytes = std::span(element).first(element_size);
-  combine(bytes, bytes, bytes, /*is_last=*/true);
-  return {element_size, combine};
+  const auto reduce_by_index = [=](TensorViews& views) {
+    if (!*has_mismatch) {
+      return Schedule{};
+    }
+    views.discard_output();
+    return make_all_reduce(member, views.view_output(tensor), reduction);
+  };
+  return {reduce_by_address, reduce_by_index};
 }
 
 std::vector<Phase> make_sparse_sum(collectives::Membership member, const at::Tensor& tensor) {
@@ -128,6 +103,9 @@ std::vector<Phase> make_sparse_sum(collectives::Membership member, const at::Ten
     Tensors indices;
     Tensors values;
   };
+  const at::Tensor index = at::zeros({1, 1}, at::kLong);
+  const at::Tensor value = at::zeros({1}, tensor.scalar_type());
+  add_sparse_parts({index, index}, {value, value}, {1});
   const auto state = std::make_shared<State>();
   const auto gather_counts = [=](TensorViews& views) {
     state->local = tensor.coalesce();
@@ -150,12 +128,7 @@ std::vector<Phase> make_sparse_sum(collectives::Membership member, const at::Ten
                            views.view_input(state->local._values()));
   };
   const auto add_parts = [=](TensorViews&) {
-    at::Tensor sum = at::zeros_like(tensor);
-    for (int rank = 0; rank < member.rank_count; ++rank) {
-      sum += at::sparse_coo_tensor(state->indices[rank], state->values[rank], tensor.sizes(),
-                                   tensor.options());
-    }
-    tensor.copy_(sum.coalesce());
+    tensor.copy_(add_sparse_parts(state->indices, state->values, tensor.sizes()));
     return Schedule{};
   };
   return {gather_counts, gather_indices, gather_values, add_parts};

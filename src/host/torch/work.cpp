@@ -1,6 +1,7 @@
 #include "host/torch/work.hpp"
 
 #include "host/backend/library_thread.hpp"
+#include "host/torch/interpreter_lock.hpp"
 
 namespace spray::torch_backend {
 namespace {
@@ -9,29 +10,58 @@ std::atomic<std::size_t> callback_thread_count = 0;
 
 }  // namespace
 
-void Work::set_wait_timeout(std::chrono::milliseconds timeout, std::function<void()> abort_job) {
-  wait_timeout_ = timeout;
-  abort_job_ = std::move(abort_job);
+void Work::abort_group(std::string cause) const {
+  const InterpreterLockRelease release;
+  if (const auto group = group_.lock()) {
+    group->abort_group(std::move(cause));
+  }
+}
+
+void Work::wait_for_order() const {
+  if (const char* cause = wait_for_earlier_callbacks(timeout_)) {
+    abort_group(cause);
+  }
 }
 
 // A future's callback may wait for another collective, as those of PowerSGD do, so it gets a
-// thread.
+// thread. After an error it needs none, since the group then fails that collective at once.
 void Work::finish_work(const std::exception_ptr& error) {
-  const std::lock_guard lock(future_mutex_);
+  std::unique_lock lock(future_mutex_);
   if (!future_) {
     finish(error);
     return;
   }
-  ++callback_thread_count;
-  const auto run_callbacks = [work = c10::intrusive_ptr<Work>::reclaim_copy(this).release(),
-                              error] {
-    work->complete_future(error);
-    work->finish(error);
-    c10::intrusive_ptr<Work>::reclaim(work).reset();
+  lock.unlock();
+  // The thread's reference may be the last, whose release takes the interpreter's lock.
+  auto work = c10::intrusive_ptr<Work>::reclaim_copy(this);
+  const auto end_callbacks = [] {
     --callback_thread_count;
     callback_thread_count.notify_all();
   };
-  backend::start_library_thread("spray-callback", run_callbacks).detach();
+  ++callback_thread_count;
+  try {
+    backend::start_library_thread("spray-callback", [this, error, end_callbacks] {
+      finish_with_callbacks(error);
+      c10::intrusive_ptr<Work>::reclaim(this).reset();
+      end_callbacks();
+    }).detach();
+    work.release();
+  } catch (const std::exception&) {
+    end_callbacks();
+    if (!error) {
+      throw;
+    }
+    finish_with_callbacks(error);
+  }
+}
+
+void Work::finish_with_callbacks(const std::exception_ptr& error) noexcept {
+  if (pending_future_) {
+    run_callbacks(pending_future_, [&] { complete_future(error); });
+  } else {
+    complete_future(error);
+  }
+  finish(error);
 }
 
 void Work::wait_for_callbacks() {
@@ -42,19 +72,33 @@ void Work::wait_for_callbacks() {
 
 void Work::forget_callbacks() { callback_thread_count = 0; }
 
-void Work::complete_future(const std::exception_ptr& error) {
+// If a callback throws, the future is complete already.
+void Work::complete_future(const std::exception_ptr& error) noexcept try {
   if (error) {
     future_->setError(error);
   } else {
     future_->markCompleted(c10::IValue(outputs_));
   }
+} catch (...) {
+  if (!future_->completed()) {
+    future_->setError(std::current_exception());
+  }
 }
 
 c10::intrusive_ptr<c10::ivalue::Future> Work::getFuture() {
+  const bool is_collective = !c10d::isP2POp(opType_);
+  if (is_collective) {
+    wait_for_order();
+  }
   const std::lock_guard lock(future_mutex_);
   if (!future_) {
-    future_ = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors());
-    if (isCompleted()) {
+    auto future = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors());
+    const bool is_completed = isCompleted();
+    if (is_collective && !is_completed) {
+      pending_future_ = add_pending_future(*future);
+    }
+    future_ = std::move(future);
+    if (is_completed) {
       complete_future(exception());
     }
   }
@@ -62,11 +106,12 @@ c10::intrusive_ptr<c10::ivalue::Future> Work::getFuture() {
 }
 
 bool Work::wait(std::chrono::milliseconds timeout) {
-  if (abort_job_ && timeout == kNoTimeout) {
+  if (c10d::isP2POp(opType_) && timeout == kNoTimeout) {
     std::unique_lock lock(mutex_);
-    if (!cv_.wait_for(lock, wait_timeout_, [this] { return completed_; })) {
+    if (!cv_.wait_for(lock, timeout_, [this] { return completed_; })) {
       lock.unlock();
-      abort_job_();
+      abort_group(c10::str(c10d::opTypeToString(opType_), " has exceeded its timeout of ",
+                           timeout_.count(), " ms"));
     }
   }
   return c10d::Work::wait(timeout);

@@ -2,17 +2,27 @@
 
 #include <torch/csrc/distributed/c10d/Work.hpp>
 
+#include "host/collectives/group.hpp"
+#include "host/torch/callback_order.hpp"
+
 namespace spray::torch_backend {
 
 // The handle of one job.
 class Work final : public c10d::Work {
  public:
-  Work(int rank, c10d::OpType type, std::uint64_t sequence_number, std::vector<at::Tensor> outputs)
-      : c10d::Work(rank, type), sequence_number_(sequence_number), outputs_(std::move(outputs)) {}
+  // A send or a receive has no timeout of its own, so `timeout` applies to a wait for it.
+  Work(int rank, c10d::OpType type, std::vector<at::Tensor> outputs,
+       std::chrono::milliseconds timeout, std::weak_ptr<collectives::Group> group)
+      : c10d::Work(rank, type),
+        outputs_(std::move(outputs)),
+        timeout_(timeout),
+        group_(std::move(group)) {}
 
-  // For a job without a timeout of its own. `abort_job` is called when a wait has lasted `timeout`.
-  void set_wait_timeout(std::chrono::milliseconds timeout, std::function<void()> abort_job);
+  // Waits for the callbacks that precede a collective or its future, or else aborts the group.
+  void wait_for_order() const;
+  void set_sequence_number(std::uint64_t number) { sequence_number_ = number; }
   void set_source_rank(int rank) { source_rank_ = rank; }
+  // It is Job::finish.
   void finish_work(const std::exception_ptr& error);
 
   // Returns when no callback of a future runs any more.
@@ -27,15 +37,18 @@ class Work final : public c10d::Work {
   std::uint64_t getSequencenumber() const override { return sequence_number_; }
 
  private:
-  void complete_future(const std::exception_ptr& error);
+  void abort_group(std::string cause) const;
+  void complete_future(const std::exception_ptr& error) noexcept;
+  void finish_with_callbacks(const std::exception_ptr& error) noexcept;
 
-  std::uint64_t sequence_number_;
+  std::uint64_t sequence_number_ = 0;
   std::vector<at::Tensor> outputs_;
   std::atomic<int> source_rank_ = -1;
-  std::chrono::milliseconds wait_timeout_{0};
-  std::function<void()> abort_job_;
+  std::chrono::milliseconds timeout_;
+  std::weak_ptr<collectives::Group> group_;
   std::mutex future_mutex_;  // Orders the creation of `future_` and the end of the job.
   c10::intrusive_ptr<c10::ivalue::Future> future_;
+  std::shared_ptr<PendingFuture> pending_future_;  // Only a collective has one.
 };
 
 }  // namespace spray::torch_backend

@@ -138,6 +138,7 @@ PlaneSockets::PlaneSockets(const backend::Options& options, Identity identity)
     address_.ip_addresses[plane] = ip_address;
     address_.ports[plane] = SocketAddress::get_bound_address(get_socket(plane, 0)).get_port();
   }
+  fork_exclusion_.emplace(sockets_);
 }
 
 std::uint32_t PlaneSockets::get_buffer_size() const {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "host/backend/options.hpp"
+#include "host/udp/fork_exclusion.hpp"
 #include "host/udp/peer_table.hpp"
 #include "net/socket/file_descriptor.hpp"
 
@@ -71,6 +72,7 @@ class PlaneSockets {
   std::uint32_t ports_per_plane_;
   EndpointAddress address_;
   std::vector<FileDescriptor> sockets_;
+  std::optional<ForkExclusion> fork_exclusion_;
   mutable std::vector<SendBuffer> send_buffers_;  // Of each of `sockets_`.
 };
 

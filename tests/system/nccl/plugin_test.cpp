@@ -3,7 +3,6 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sched.h>
 #include <sys/mman.h>
 
@@ -14,6 +13,7 @@
 
 #include "base/error.hpp"
 #include "host/nccl/abi.hpp"
+#include "host/nccl/interface_selection.hpp"
 #include "system/serve/processes.hpp"
 
 namespace spray::nccl {
@@ -219,6 +219,23 @@ struct Ring {
 
   std::vector<Object> contexts;
   std::vector<Link> links;
+};
+
+bool run_command(const char* command) { return std::system(command) == 0; }
+
+// The thread is in a new one during its life.
+class NetworkNamespace {
+ public:
+  NetworkNamespace() = default;
+  NetworkNamespace(const NetworkNamespace&) = delete;
+  NetworkNamespace& operator=(const NetworkNamespace&) = delete;
+  ~NetworkNamespace() { setns(outer_namespace_.get_value(), CLONE_NEWNET); }
+
+  [[nodiscard]] bool is_entered() const { return is_entered_; }
+
+ private:
+  FileDescriptor outer_namespace_{open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open"};
+  bool is_entered_ = unshare(CLONE_NEWNET) == 0;
 };
 
 class NcclPluginTest : public testing::Test {
@@ -437,42 +454,148 @@ TEST_F(NcclPluginTest, VersionTenTalksToVersionEleven) {
   check_transfer(outbound, kRendezvousSize);
 }
 
-using SlowKnownIssueNcclAbortTest = NcclPluginTest;
+// Another communicator keeps the process's endpoint open, so the peers get no refusal.
+class NcclVersionTenTest : public NcclPluginTest {
+ protected:
+  void SetUp() override {
+    NcclPluginTest::SetUp();
+    check_result(plugin_.initialize(record_warning, nullptr));
+    other_communicator_.emplace(connect_to(second_));
+  }
 
-TEST_F(SlowKnownIssueNcclAbortTest, IdleSenderOfVersionTenFailsItsPeerWhenItCloses) {
-  const auto& plugin = load_plugin<PluginV10>("ncclNetPlugin_v10");
-  check_result(plugin.initialize(record_warning, nullptr));
-  const auto connect_to = [&](const Object& context) {
+  Object open_own_listener(HandleBytes& handle) const {
+    void* listener = nullptr;
+    check_result(plugin_.listen(0, handle.data(), &listener));
+    return {listener, plugin_.functions.close_listener};
+  }
+
+  [[nodiscard]] Link connect_to(const Object& context) const {
     HandleBytes handle{};
     Object listener = open_listener(context, handle);
     void* sender = nullptr;
     poll_until([&] {
-      check_result(plugin.connect(0, nullptr, handle.data(), &sender, nullptr));
+      check_result(plugin_.connect(0, nullptr, handle.data(), &sender, nullptr));
       return sender != nullptr;
     });
-    return Link{{sender, plugin.functions.close_sender}, accept_sender(std::move(listener))};
-  };
-  const Link other_communicator = connect_to(second_);
+    return {{sender, plugin_.functions.close_sender}, accept_sender(std::move(listener))};
+  }
+
+  const PluginV10& plugin_ = load_plugin<PluginV10>("ncclNetPlugin_v10");
+  std::optional<Link> other_communicator_;
+  std::vector<std::byte> buffer_ = generate_bytes(kRendezvousSize, 1);
+};
+
+TEST_F(NcclVersionTenTest, IdleSenderFailsItsPeerWhenItCloses) {
   Link link = connect_to(first_);
   void* receive = post_receive(link.receiver, {});
   link.sender.reset();
 
-  Result result = Result::kSuccess;
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{3};
-  while (result == Result::kSuccess && std::chrono::steady_clock::now() < deadline) {
-    int is_done = 0;
-    result = get_functions().test_request(receive, &is_done, nullptr);
-    std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  EXPECT_THAT(wait_for_remote_error(receive), HasSubstr("has closed its connection"));
+  check_transfer(*other_communicator_, kRendezvousSize);
+}
+
+TEST_F(NcclVersionTenTest, MessagesOfAClosedSenderAreStillReceived) {
+  Link link = connect_to(first_);
+  wait_for_requests({post_send(link.sender, std::span(buffer_).first(100))});
+  link.sender.reset();
+  check_transfer(connect_to(first_), 8);  // It follows the report of the close.
+
+  EXPECT_EQ(wait_for_requests({post_receive(link.receiver, buffer_)}).front(), 100);
+  wait_for_remote_error(post_receive(link.receiver, buffer_));
+}
+
+TEST_F(NcclVersionTenTest, IdleReceiverFailsItsPeerWhenItCloses) {
+  HandleBytes handle{};
+  Object listener = open_own_listener(handle);
+  Link link{connect_sender(first_, handle), accept_sender(std::move(listener))};
+  link.receiver.reset();
+
+  wait_for_remote_error(post_send(link.sender, buffer_));
+  check_transfer(*other_communicator_, kRendezvousSize);
+}
+
+TEST_F(NcclVersionTenTest, ClosedListenerFailsALaterSender) {
+  HandleBytes handle{};
+  open_own_listener(handle);
+  const Object sender = connect_sender(first_, handle);
+
+  wait_for_remote_error(post_send(sender, buffer_));
+  check_transfer(*other_communicator_, kRendezvousSize);
+}
+
+TEST_F(NcclPluginTest, SetupWithAnEndedListenerFailsOnlyThatConnect) {
+  setenv("SPRAY_TIMEOUT_MS", "2000", 1);
+  HandleBytes handle{};
+  open_listener(create_context(), handle);
+  HandleBytes other_handle{};
+  Object other_listener = open_listener(first_, other_handle);
+  unsetenv("SPRAY_TIMEOUT_MS");
+
+  EXPECT_THROW(connect_sender(first_, handle), RunError);
+  const Object sender = connect_sender(second_, other_handle);
+  EXPECT_NE(accept_sender(std::move(other_listener)), nullptr);
+}
+
+// No port refuses a check, as behind a firewall.
+TEST_F(NcclPluginTest, IdleAbortFailsThePeerWithoutIcmp) {
+  const NetworkNamespace network;
+  if (!network.is_entered()) {
+    GTEST_SKIP() << "needs the permission to create a network namespace";
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result, Result::kRemoteError), "result");
+  ASSERT_TRUE(
+      run_command("ip link set lo up && nft add table ip faults && "
+                  "nft add chain ip faults input '{ type filter hook input priority 0; }' && "
+                  "nft add rule ip faults input ip protocol icmp drop"));
+  Link link = connect_ranks(first_, second_);
+  check_transfer(link, 8);
+  link.sender.reset();
+  first_.reset();
+
+  wait_for_remote_error(post_receive(link.receiver, {}));
+}
+
+TEST_F(NcclPluginTest, SelectsNoInterfaceWithoutAUsableAddressOfTheFamily) {
+  const NetworkNamespace network;
+  if (!network.is_entered()) {
+    GTEST_SKIP() << "needs the permission to create a network namespace";
+  }
+  ASSERT_TRUE(
+      run_command("ip link set lo up && ip link add ib0 type veth peer name eth0 && "
+                  "ip address add 192.0.2.1/24 dev eth0 && ip link set ib0 up && "
+                  "ip link set eth0 up"));
+  if (!run_command("ip address add fe80::1/64 dev ib0 nodad")) {
+    GTEST_SKIP() << "needs IPv6";
+  }
+  poll_until([] { return run_command("test $(ip link | grep -c 'state UP') = 2"); });
+
+  EXPECT_EQ(select_interface(list_interfaces(""), ""), "eth0");
+  EXPECT_EQ(select_interface(list_interfaces("AF_INET6"), ""), "lo");
+}
+
+TEST_F(NcclPluginTest, ConnectionsOfASplitCommunicatorOutliveItsParent) {
+  const Link link = connect_ranks(first_, second_);
+  check_result(get_plugin().finalize(first_.get()));
+
+  check_transfer(link, kRendezvousSize);
+  check_transfer(connect_ranks(second_, first_), kRendezvousSize);
+}
+
+// Another thread's setenv can free the array that getenv reads.
+TEST_F(NcclPluginTest, TransfersDoNotReadTheEnvironment) {
+  const Link link = connect_ranks(first_, second_);
+  void* page = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(page, MAP_FAILED);
+  char** const variables = std::exchange(environ, static_cast<char**>(page));
+  check_transfer(link, kRendezvousSize);
+  environ = variables;
+  munmap(page, 1);
 }
 
 TEST_F(NcclPluginTest, SumsAreRightWithLossAndADeadPlane) {
-  const FileDescriptor outer_namespace(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open");
-  if (unshare(CLONE_NEWNET) != 0) {
+  const NetworkNamespace network;
+  if (!network.is_entered()) {
     GTEST_SKIP() << "needs the permission to create a network namespace";
   }
-  const auto run_command = [](const char* command) { return std::system(command) == 0; };
   setenv("SPRAY_ADDRESSES", "127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4", 1);
   EXPECT_TRUE(
       run_command("ip link set lo mtu 1500 up && ethtool -K lo tx-udp-segmentation off && "
@@ -486,7 +609,6 @@ TEST_F(NcclPluginTest, SumsAreRightWithLossAndADeadPlane) {
     ring.check_all_reduces();
   });
   EXPECT_FALSE(run_command("nft list table ip faults | grep 'packets 0 '"));
-  setns(outer_namespace.get_value(), CLONE_NEWNET);
 }
 
 TEST_F(NcclPluginTest, SumsAreRightOnASimulatedClusterUntilItEnds) {

@@ -201,6 +201,18 @@ class ErrorTest(unittest.TestCase):
             subprocess.run([sys.executable, "-c", script], check=True, timeout=100)
         dist.barrier()
 
+    def test_host_name_that_does_not_resolve(self) -> None:
+        script = (
+            "import socket, torch.distributed as dist\n"
+            "socket.sethostname('trainer.invalid')\n"
+            "dist.init_process_group('spray', store=dist.HashStore(), rank=0, world_size=1)\n"
+            "dist.barrier()\n"
+        )
+        if RANK == 0:
+            command = ["env", "--unset=MASTER_ADDR", "--unset=GLOO_SOCKET_IFNAME", "unshare", "--uts"]
+            subprocess.run([*command, sys.executable, "-c", script], check=True, timeout=100)
+        dist.barrier()
+
     def test_new_group_ignores_the_keys_of_a_destroyed_one(self) -> None:
         for _ in range(3):
             dist.destroy_process_group()

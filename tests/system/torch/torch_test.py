@@ -24,6 +24,32 @@ class SlowInterfaceTest(TorchTestCase):
             self.assertIn("\nOK\n", self.wait_for_success(rank))
 
 
+class SlowMatchingTest(TorchTestCase):
+    def test_overlaps_layouts_mismatches_and_callbacks(self) -> None:
+        self.variables["SPRAY_TORCH_THREADS"] = "2"
+        for rank in self.start_script("tests/system/torch/check_matching.py"):
+            self.assertIn("\nOK\n", self.wait_for_success(rank))
+
+
+class SlowExitTest(TorchTestCase):
+    def check_case(self, name: str) -> None:
+        del self.variables["SPRAY_TIMEOUT_MS"]
+        for rank in self.start_script("tests/system/torch/check_exits.py", name):
+            self.assertIn("OK\n", self.wait_for_success(rank))
+
+    def test_exit_handler_may_call_a_collective(self) -> None:
+        self.check_case("check_sum")
+
+    def test_outstanding_collective_finishes_at_the_exit(self) -> None:
+        self.check_case("leave_collective_outstanding")
+
+    def test_receive_from_any_rank_fails_when_all_have_ended(self) -> None:
+        self.check_case("receive_until_all_peers_end")
+
+    def test_forked_child_does_not_hide_a_destroyed_group(self) -> None:
+        self.check_case("destroy_group_beside_forked_child")
+
+
 class SlowTrainingTest(TorchTestCase):
     def train_model(self, backend: str, inject_fault: Callable[[], None] = lambda: None) -> str:
         """Returns the digest of the weights."""

@@ -276,6 +276,108 @@ TEST(GroupTest, OtherArgumentsOnOneRankFailEveryRank) {
   EXPECT_GE(detection_count, 1);
 }
 
+using ScheduleMaker = std::function<Schedule(Membership, Values&, std::vector<Values>&)>;
+
+// In several pairs, some ranks would only send.
+TEST(GroupTest, NoRankSucceedsIfOneCallsAnotherCollectiveOrRoot) {
+  const auto bind_root = [](auto make_schedule, int root) -> ScheduleMaker {
+    return std::bind_front(make_schedule, root);
+  };
+  const auto broadcast = [](int root, Membership member, Values& values, std::vector<Values>&) {
+    return make_broadcast(member, view_bytes(values), root);
+  };
+  const auto reduce = [](int root, Membership member, Values& values, std::vector<Values>&) {
+    return make_reduce(member, view_bytes(values), root, make_reduction());
+  };
+  const auto gather = [](int root, Membership member, Values& values, std::vector<Values>& parts) {
+    return make_gather(member, view_parts(parts), view_bytes(values), root);
+  };
+  const auto scatter = [](int root, Membership member, Values& values, std::vector<Values>& parts) {
+    return make_scatter(member, view_bytes(values), view_parts(parts), root);
+  };
+  const auto exchange = [](Membership member, Values&, std::vector<Values>& parts) {
+    return make_all_to_all(member, view_parts(parts), std::vector(3, view_bytes(parts.back())));
+  };
+  const std::vector<std::array<ScheduleMaker, 2>> pairs = {
+      {bind_root(broadcast, 0), bind_root(broadcast, 1)},
+      {bind_root(reduce, 1), bind_root(reduce, 0)},
+      {bind_root(gather, 1), bind_root(gather, 0)},
+      {bind_root(scatter, 0), bind_root(scatter, 1)},
+      {bind_root(gather, 1), exchange}};
+  for (const auto& makers : pairs) {
+    run_ranks(3, [&](Group& group, Membership member) {
+      Values values(4);
+      std::vector parts(4, values);
+      check_job(group, make_barrier(member));
+      const Schedule schedule = makers[member.rank == 0 ? 0 : 1](member, values, parts);
+      EXPECT_NE(wait_for_job(start_job(group, schedule)), "");
+    });
+  }
+}
+
+TEST(GroupTest, OtherLayoutOnOneRankChangesNoBuffer) {
+  run_ranks(3, [](Group& group, Membership member) {
+    const Values input = generate_values(300'000, member.rank);
+    Values values = input;
+    const auto has_mismatch = std::make_shared<std::atomic<bool>>();
+    check_job(group, make_tentative_all_reduce(member, view_bytes(values), make_reduction(),
+                                               member.rank == 1 ? 5 : 0, has_mismatch));
+
+    EXPECT_TRUE(*has_mismatch);
+    EXPECT_TRUE(values == input);
+    check_job(group, make_barrier(member));
+  });
+}
+
+TEST(GroupTest, ReceiveRefusesAShorterMessageOrAnotherSignature) {
+  for (const bool is_shorter : {true, false}) {
+    run_ranks(2, [&](Group& group, Membership member) {
+      Values values(member.rank == 0 && is_shorter ? 3 : 4);
+      const Message message{1 - member.rank, view_bytes(values), is_shorter ? 0U : member.rank};
+      const Step step = member.rank == 0 ? Step{.send = message} : Step{.receive = message};
+      const std::string error =
+          wait_for_job(start_job(group, make_single_step(step), make_transfer_job(0)));
+      if (member.rank == 1) {
+        EXPECT_THAT(error, HasSubstr("sizes and data types must be equal"));
+      }
+    });
+  }
+}
+
+TEST(GroupTest, ReceiveFromAnyRankFailsWhenEveryPeerHasEnded) {
+  run_ranks(3, [](Group& group, Membership member) {
+    check_job(group, make_barrier(member));
+    if (member.rank != 0) {
+      // The message shows that rank 0 has left the barrier.
+      wait_for_job(
+          start_job(group, make_single_step({.receive = Message{0, {}}}), make_transfer_job(1)));
+      group.abort_group("test");
+      return;
+    }
+    const auto run_step = [&](const Step& step, std::uint32_t tag) {
+      return wait_for_job(start_job(group, make_single_step(step), make_transfer_job(tag)));
+    };
+    run_step({.send = Message{1, {}}}, 1);
+    run_step({.send = Message{2, {}}}, 1);
+    EXPECT_NE(run_step({.receive = Message{kAnyRank, {}}}, 0), "");
+  });
+}
+
+TEST(GroupTest, ExceptionAtTheEndOfAJobFailsTheGroup) {
+  run_ranks(1, [](Group& group, Membership member) {
+    std::promise<void> failure;
+    Job job;
+    job.finish = [&](const std::exception_ptr& error) {
+      error ? failure.set_value() : throw std::bad_alloc();
+    };
+    group.submit_job(std::move(job));
+
+    ASSERT_EQ(failure.get_future().wait_for(test::kTestTimeout), std::future_status::ready);
+    EXPECT_THAT(wait_for_job(start_job(group, make_barrier(member))), HasSubstr("bad_alloc"));
+    group.abort_group("test");
+  });
+}
+
 // The first segments agree, and a worker's would be missing or left over.
 TEST(GroupTest, AllToAllDetectsAPartThatExceedsItsBuffer) {
   run_ranks(2, [](Group& group, Membership member) {

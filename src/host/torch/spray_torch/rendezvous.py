@@ -76,12 +76,22 @@ def find_source_address(host: str) -> str:
         return str(probe.getsockname()[0])
 
 
+def find_default_address(host_name: str) -> str:
+    """Without a master's address, a host whose own name does not resolve has only its loopback."""
+    if master_address := os.environ.get("MASTER_ADDR"):
+        return find_source_address(master_address)
+    try:
+        return find_source_address(host_name)
+    except OSError:
+        return "127.0.0.1"
+
+
 def select_addresses(rendezvous: Rendezvous) -> str:
     """Returns the default of SPRAY_ADDRESSES: Gloo's interfaces, or the route to the master."""
     names = ("SPRAY_CLUSTER", "SPRAY_ADDRESSES", "GLOO_SOCKET_IFNAME")
     is_configured = any(map(os.environ.get, names))
     host_name = socket.gethostname()
-    address = "" if is_configured else find_source_address(os.environ.get("MASTER_ADDR", host_name))
+    address = "" if is_configured else find_default_address(host_name)
     values = rendezvous.gather_values(f"{address} {host_name}".encode())
     if is_configured:
         return os.environ.get("GLOO_SOCKET_IFNAME", "")
