@@ -21,12 +21,15 @@ class Comparison:
     expected_ns: int
     forecast: Any
 
+    def get_scale(self) -> int:
+        return max(abs(self.expected_ns), 1)
+
     def get_error(self) -> float:
-        return float(self.forecast["lost_ns"]["estimate"] / self.expected_ns - 1)
+        return float(self.forecast["lost_ns"]["estimate"] - self.expected_ns) / self.get_scale()
 
     def get_half_width(self) -> float:
         interval = self.forecast["lost_ns"]
-        return float((interval["high"] - interval["low"]) / 2 / abs(self.expected_ns))
+        return float((interval["high"] - interval["low"]) / 2 / self.get_scale())
 
     def is_covered(self) -> bool:
         interval = self.forecast["lost_ns"]
@@ -86,21 +89,15 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def main() -> None:
-    options = parse_options()
-    seeds = range(options.first_seed, options.first_seed + options.count)
-    with ThreadPoolExecutor(options.jobs) as executor:
-        if options.full_runs_only:
-            list(executor.map(lambda seed: len(read_full_run(options, seed)), seeds))
-            return
-        comparisons = list(executor.map(lambda seed: compare_forecast(options, seed), seeds))
-    print("seed  full run, us  ideal times    error  half-width  steps")
+def print_comparisons(comparisons: list[Comparison]) -> None:
+    print("seed  full run, us  ideal times    error  half-width  restarts  steps")
     for comparison in comparisons:
         forecast = comparison.forecast
         print(
             f"{comparison.seed:4}  {comparison.expected_ns / 1e3:12,.0f}"
-            f"  {forecast['ideal_lost_ns'] / comparison.expected_ns:11.0%}"
+            f"  {forecast['ideal_lost_ns'] / comparison.get_scale():11.0%}"
             f"  {comparison.get_error():+7.1%}  {comparison.get_half_width():10.1%}"
+            f"  {forecast['restarts']['estimate']:8.1f}"
             f"  {forecast['simulated_step_count']:5}{'' if comparison.is_covered() else '  missed'}"
         )
     errors = sorted(abs(comparison.get_error()) for comparison in comparisons)
@@ -111,6 +108,17 @@ def main() -> None:
         f"median half-width {half_width:.1%}, "
         f"covered {sum(map(Comparison.is_covered, comparisons))} of {len(comparisons)}"
     )
+
+
+def main() -> None:
+    options = parse_options()
+    seeds = range(options.first_seed, options.first_seed + options.count)
+    with ThreadPoolExecutor(options.jobs) as executor:
+        if options.full_runs_only:
+            list(executor.map(lambda seed: len(read_full_run(options, seed)), seeds))
+            return
+        comparisons = list(executor.map(lambda seed: compare_forecast(options, seed), seeds))
+    print_comparisons(comparisons)
 
 
 if __name__ == "__main__":

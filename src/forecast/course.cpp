@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "base/hash.hpp"
@@ -14,11 +15,6 @@ enum class DrawPurpose : std::uint32_t { kExcess = 0x666f'7201, kProbability, kF
 
 // The NICs take a few steps to use a repaired link fully.
 constexpr int kAftermathStepCount = 2;
-
-// `estimate` for a `quantile` in [0, 1) of a uniform distribution with its variance.
-double get_quantile(const Estimate& estimate, double quantile) {
-  return estimate.mean + (quantile - 0.5) * std::sqrt(12 * estimate.variance);
-}
 
 std::uint64_t divide_rounding_up(Picoseconds time, Picoseconds period) {
   return (time + period - Picoseconds{1}) / period;
@@ -33,6 +29,7 @@ Course::Course(const Job& job, const CostModel& costs, std::uint64_t index,
       index_(index),
       candidate_count_(candidate_count),
       bin_duration_(job.get_duration() / std::int64_t{kTimeBinCount} + Picoseconds{1}),
+      failure_tracker_(job, costs.failures, index),
       classes_(job.get_classes().size()) {}
 
 void Course::advance_steps(std::uint64_t end_step, Picoseconds end_time,
@@ -42,22 +39,55 @@ void Course::advance_steps(std::uint64_t end_step, Picoseconds end_time,
   while (step_ < end_step && start_ < std::min(end_time, job_->get_duration()) &&
          iteration_count_ < end_iteration) {
     if (drawn_loads.empty()) {
-      add_steps(job_->get_pattern_loads(job_->get_pattern(step_)), job_->count_equal_steps(step_));
+      add_steps(job_->get_typical_loads(step_), job_->count_equal_steps(step_));
     } else {
       add_steps(drawn_loads[step_ - drawn_loads.front().step], 1);
     }
   }
 }
 
+Course::PatternState& Course::get_pattern_state(BlockPattern pattern, Picoseconds ideal_time) {
+  auto entry = patterns_.find(pattern);
+  if (entry == patterns_.end()) {
+    const StepCost cost = costs_->get_cost({.pattern = pattern}, ideal_time);
+    const Picoseconds tail{std::llround(std::max(cost.healthy_excess.mean, 0.0))};
+    entry =
+        patterns_
+            .emplace(pattern, PatternState{IdealTracker(*job_),
+                                           cost.has_control ? std::optional(tail) : std::nullopt})
+            .first;
+  }
+  return entry->second;
+}
+
+std::optional<ClassifiedIncident> Course::find_failure(StepRun& run, Picoseconds first_end,
+                                                       const IdealTracker& tracker,
+                                                       const KindState& kind) {
+  const std::optional<FailureCause> cause =
+      failure_tracker_.find_cause(start_, first_end, resume_time_);
+  if (const std::uint64_t count = draw_success_count(kind.failure_probability);
+      run.first.kind.event == StepEvent::kFailure && count < (cause ? 1 : run.count)) {
+    run.count = count + 1;
+    return tracker.get_leader();
+  }
+  if (const std::uint64_t count = cause ? draw_success_count(cause->span.probability) : UINT64_MAX;
+      cause && count < run.count &&
+      (count == 0 || start_ + static_cast<std::int64_t>(count) * run.period < cause->span.end)) {
+    run.count = count + 1;
+    return cause->incident;
+  }
+  return std::nullopt;
+}
+
 void Course::add_steps(const StepLoads& loads, std::uint64_t max_count) {
   ++iteration_count_;
   const Scenario& scenario = job_->get_scenario();
   const BlockPattern pattern = job_->get_pattern(step_);
-  IdealTracker& tracker = trackers_.try_emplace(pattern, *job_).first->second;
+  auto& [tracker, tail] = get_pattern_state(pattern, loads.ideal_time);
   const bool has_writes = loads.ideal_time.count() != 0;
   StepState state{.next_change = kNever};
   if (has_writes) {
-    state = tracker.evaluate_step(loads, start_, previous_end_);
+    state = tracker.evaluate_step(loads, start_, previous_end_, tail);
     track_aftermath(state);
     if (state.event == StepEvent::kRemembered) {
       max_count = std::min(max_count, memory_end_step_ - step_);
@@ -82,20 +112,21 @@ void Course::add_steps(const StepLoads& loads, std::uint64_t max_count) {
   const Picoseconds round_trip = scenario.fabric.get_unloaded_round_trip();
   run.period = std::max(scenario.job.get_next_start({}, duration), duration + round_trip);
   is_uncertain_ = is_uncertain_ || run.period != scenario.job.step_period;
-  if (state.event != StepEvent::kUnnoticed && state.next_change > ideal_end) {
+  const Picoseconds exposure_end = ideal_end + tail.value_or(Picoseconds{0});
+  if (state.event != StepEvent::kUnnoticed && state.next_change > exposure_end) {
     const Picoseconds bin_end =
         std::min((start_ / bin_duration_ + 1) * bin_duration_, job_->get_duration());
     run.count =
         std::min({max_count, divide_rounding_up(bin_end - start_, run.period),
-                  static_cast<std::uint64_t>((state.next_change - ideal_end) / run.period) + 1});
+                  static_cast<std::uint64_t>((state.next_change - exposure_end) / run.period) + 1});
   }
-  const std::uint64_t success_count = draw_success_count(kind.failure_probability);
-  const bool fails = success_count < run.count;
-  run.count = fails ? success_count + 1 : run.count;
+  const std::optional<ClassifiedIncident> cause =
+      has_writes ? find_failure(run, exposure_end, tracker, kind) : std::nullopt;
 
   record_steps(run, tracker, kind);
-  if (!is_healthy) {
-    charge_steps(tracker, state, kind.excess, run.count);
+  if (const std::uint64_t success_count = run.count - (cause ? 1 : 0);
+      !is_healthy && success_count != 0) {
+    charge_steps(tracker, state, run, kind.excess, success_count);
   }
   for (const auto& [fault_class, share] : tracker.get_shares()) {
     if (job_->is_lossy_class(fault_class)) {
@@ -105,15 +136,20 @@ void Course::add_steps(const StepLoads& loads, std::uint64_t max_count) {
   }
   const Picoseconds last_start = start_ + static_cast<std::int64_t>(run.count - 1) * run.period;
   previous_end_ = has_writes ? last_start + duration : previous_end_;
-  Picoseconds next_start =
+  const Picoseconds next_start =
       std::max(last_start + run.period + draw_lateness(run, kind),
                last_start + std::min(run.period, ideal_end - start_ + round_trip));
-  if (fails) {
-    restart_job(tracker, state.leading_class, last_start);
-    next_start = std::max(next_start, resume_time_);
+  if (cause && state.event != StepEvent::kFailure) {  // Its writes end at their timeout.
+    previous_end_ = last_start + std::max(duration, costs_->failures != nullptr
+                                                        ? costs_->failures->get_failure_duration()
+                                                        : scenario.transport.timeout);
+  }
+  if (cause) {
+    restart_job(*cause, last_start,
+                std::max(next_start, scenario.job.get_next_start(last_start, previous_end_)));
   }
   step_ += run.count;
-  start_ = next_start;
+  start_ = std::max(next_start, resume_time_);
 }
 
 void Course::track_aftermath(StepState& state) {
@@ -134,21 +170,18 @@ Course::KindState& Course::get_kind_state(const StepRecord& step) {
   KindState& state = entry->second;
   if (is_new) {
     const StepKind& kind = step.kind;
-    // Two consecutive courses err in opposite directions, so that their mean does not.
     const auto draw_quantile = [&](DrawPurpose purpose) {
-      const double quantile = convert_to_unit_interval(
-          hash_values(job_->get_scenario().seed, purpose, (index_ + 1) / 2, kind.pattern,
-                      kind.event, kind.fault_type, kind.has_overrun));
-      return index_ == 0 ? 0.5 : (index_ % 2 == 0 ? quantile : 1.0 - quantile);
+      return draw_course_quantile(index_, job_->get_scenario().seed, purpose, kind.pattern,
+                                  kind.event, kind.fault_type, kind.has_overrun);
     };
     const StepCost cost = costs_->get_cost(kind, step.ideal_time);
     state.excess = cost.excess.mean;
     state.step_variance = cost.step_variance;
     state.added_time = Picoseconds{
-        std::llround(get_quantile(cost.healthy_excess, get_van_der_corput_value(index_)) +
-                     get_quantile(cost.excess, draw_quantile(DrawPurpose::kExcess)))};
+        std::llround(cost.healthy_excess.get_quantile(get_van_der_corput_value(index_)) +
+                     cost.excess.get_quantile(draw_quantile(DrawPurpose::kExcess)))};
     state.failure_probability =
-        get_quantile(cost.failure_probability, draw_quantile(DrawPurpose::kProbability));
+        cost.failure_probability.get_quantile(draw_quantile(DrawPurpose::kProbability));
     is_uncertain_ = is_uncertain_ || cost.failure_probability.variance != 0.0;
   }
   return state;
@@ -170,9 +203,9 @@ Picoseconds Course::draw_lateness(const StepRun& run, const KindState& kind) con
     return Picoseconds{0};
   }
   return Picoseconds{
-      std::llround(get_quantile({0.0, static_cast<double>(run.count) * kind.step_variance},
-                                convert_to_unit_interval(hash_values(
-                                    scenario.seed, DrawPurpose::kLateness, index_, step_))))};
+      std::llround(Estimate{0.0, static_cast<double>(run.count) * kind.step_variance}.get_quantile(
+          convert_to_unit_interval(
+              hash_values(scenario.seed, DrawPurpose::kLateness, index_, step_))))};
 }
 
 void Course::record_steps(const StepRun& run, const IdealTracker& tracker, KindState& kind) {
@@ -214,11 +247,23 @@ void Course::record_steps(const StepRun& run, const IdealTracker& tracker, KindS
 }
 
 // The classes divide the loss in proportion to what each costs alone.
-void Course::charge_steps(IdealTracker& tracker, const StepState& state, double excess,
-                          std::uint64_t step_count) {
+void Course::charge_steps(IdealTracker& tracker, const StepState& state, const StepRun& run,
+                          double excess, std::uint64_t step_count) {
+  const auto count = static_cast<double>(step_count);
+  const auto remaining_time = static_cast<double>((job_->get_duration() - start_).count());
   const double overrun =
-      static_cast<double>(step_count) * static_cast<double>(state.overrun.count());
-  const double lost_time = overrun + static_cast<double>(step_count) * excess;
+      std::min(count * static_cast<double>(state.overrun.count()), remaining_time);
+  const double lost_time = std::min(overrun + count * excess, remaining_time);
+  if (job_->has_slices() && state.event == StepEvent::kSteady) {
+    slice_overruns_[job_->get_slice(step_) % slice_overruns_.size()] += overrun;
+  }
+  const Picoseconds last_start = start_ + static_cast<std::int64_t>(step_count - 1) * run.period;
+  if (const Picoseconds checkpoint = find_checkpoint(last_start);
+      std::exchange(checkpoint_time_, checkpoint) != checkpoint) {
+    loss_since_checkpoint_ = 0.0;
+  }
+  const std::int64_t later_count = (last_start - checkpoint_time_) / run.period + 1;
+  loss_since_checkpoint_ += lost_time * std::min(static_cast<double>(later_count) / count, 1.0);
   tracker.charge_overrun(overrun);
   const auto get_weight = [&](std::uint32_t fault_class, const ClassShare& share) {
     // What the samples found for a rare event is the leading class's alone.
@@ -250,15 +295,20 @@ void Course::charge_steps(IdealTracker& tracker, const StepState& state, double 
   }
 }
 
-void Course::restart_job(IdealTracker& tracker, std::uint32_t fault_class,
-                         Picoseconds failure_start) {
+Picoseconds Course::find_checkpoint(Picoseconds time) const {
+  const Picoseconds period = job_->get_scenario().job.checkpoint_period;
+  return period.count() == 0 ? time : time - (time - resume_time_) % period;
+}
+
+// All time from the checkpoint to the next step is lost, and counts once.
+void Course::restart_job(const ClassifiedIncident& cause, Picoseconds failure_start,
+                         Picoseconds next_start) {
   const JobConfig& config = job_->get_scenario().job;
-  Picoseconds lost_time =
-      std::clamp(job_->get_duration() - previous_end_, Picoseconds{0}, config.restart_time);
-  if (config.checkpoint_period.count() != 0) {
-    lost_time += std::max(failure_start - resume_time_, {}) % config.checkpoint_period;
-  }
-  resume_time_ = previous_end_ + config.restart_time;
+  const Picoseconds checkpoint = find_checkpoint(failure_start);
+  resume_time_ = std::max(next_start, previous_end_ + config.restart_time);
+  const double cost =
+      static_cast<double>((std::min(resume_time_, job_->get_duration()) - checkpoint).count()) -
+      (checkpoint == checkpoint_time_ ? loss_since_checkpoint_ : 0.0);
   if (config.restart_time.count() != 0) {
     // The NICs have forgotten what they knew.
     recent_steps_.clear();
@@ -267,11 +317,13 @@ void Course::restart_job(IdealTracker& tracker, std::uint32_t fault_class,
     memory_end_step_ = 0;
     is_uncertain_ = true;
   }
-  const auto cost = static_cast<double>(lost_time.count());
-  tracker.charge_restart(cost);
-  charge_class(fault_class, cost);
-  classes_[fault_class].restart_time += cost;
-  ++classes_[fault_class].restart_count;
+  charge_class(cause.fault_class, cost);
+  classes_[cause.fault_class].restart_time += cost;
+  ++classes_[cause.fault_class].restart_count;
+  if (index_ == 0) {
+    IncidentCost& total = failure_costs_[cause.id];
+    total = {cause, total.lost_time + cost, total.restart_count + 1};
+  }
 }
 
 void Course::charge_class(std::uint32_t fault_class, double lost_time) {
@@ -283,8 +335,8 @@ void Course::charge_class(std::uint32_t fault_class, double lost_time) {
 
 std::uint64_t Course::get_work_count() const {
   std::uint64_t count = iteration_count_;
-  for (const auto& [pattern, tracker] : trackers_) {
-    count += tracker.get_evaluation_count();
+  for (const auto& [pattern, state] : patterns_) {
+    count += state.tracker.get_evaluation_count();
   }
   return count;
 }
@@ -302,9 +354,16 @@ Timeline Course::take_timeline() {
     timeline.lost_time.mean += cost.lost_time;
     timeline.restart_count.mean += cost.restart_count;
   }
-  std::map<std::uint64_t, IncidentCost> incidents;
-  for (auto& [pattern, tracker] : trackers_) {
-    for (const IncidentCost& cost : tracker.take_worst_incidents()) {
+  const auto group_count = static_cast<double>(slice_overruns_.size());
+  const double mean_overrun =
+      std::accumulate(slice_overruns_.begin(), slice_overruns_.end(), 0.0) / group_count;
+  for (const double overrun : slice_overruns_) {
+    timeline.load_variance +=
+        (overrun - mean_overrun) * (overrun - mean_overrun) * group_count / (group_count - 1);
+  }
+  std::map<std::uint64_t, IncidentCost> incidents = std::move(failure_costs_);
+  for (auto& [pattern, state] : patterns_) {
+    for (const IncidentCost& cost : state.tracker.take_worst_incidents()) {
       IncidentCost& total = incidents[cost.incident.id];
       total = {cost.incident, total.lost_time + cost.lost_time,
                total.restart_count + cost.restart_count};

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 
+#include "forecast/failure_tracker.hpp"
 #include "forecast/timeline.hpp"
 
 namespace spray::forecast {
@@ -23,7 +26,9 @@ class Course {
 
   [[nodiscard]] Picoseconds get_time() const { return start_; }
   // Whether another course can differ from this one.
-  [[nodiscard]] bool is_uncertain() const { return is_uncertain_; }
+  [[nodiscard]] bool is_uncertain() const {
+    return is_uncertain_ || failure_tracker_.is_uncertain();
+  }
   [[nodiscard]] std::uint64_t get_work_count() const;
 
   // Call once, at the end of the job. The variances are 0.
@@ -47,6 +52,17 @@ class Course {
     std::uint64_t count;
   };
 
+  // Of the steps with one BlockPattern.
+  struct PatternState {
+    IdealTracker tracker;
+    std::optional<Picoseconds> tail;  // What a healthy step lasts beyond its bound, if measured.
+  };
+
+  PatternState& get_pattern_state(BlockPattern pattern, Picoseconds ideal_time);
+  // Returns the cause if a step of `run` fails, and then ends `run` with that step.
+  std::optional<ClassifiedIncident> find_failure(StepRun& run, Picoseconds first_end,
+                                                 const IdealTracker& tracker,
+                                                 const KindState& kind);
   // Adds up to `max_count` steps that have `loads`.
   void add_steps(const StepLoads& loads, std::uint64_t max_count);
   void track_aftermath(StepState& state);
@@ -56,9 +72,14 @@ class Course {
   // How much later `run` ends than its mean durations say; negative if earlier.
   [[nodiscard]] Picoseconds draw_lateness(const StepRun& run, const KindState& kind) const;
   void record_steps(const StepRun& run, const IdealTracker& tracker, KindState& kind);
-  void charge_steps(IdealTracker& tracker, const StepState& state, double excess,
-                    std::uint64_t step_count);
-  void restart_job(IdealTracker& tracker, std::uint32_t fault_class, Picoseconds failure_start);
+  // For the first `step_count` steps of `run`, which succeed.
+  void charge_steps(IdealTracker& tracker, const StepState& state, const StepRun& run,
+                    double excess, std::uint64_t step_count);
+  // The last one at or before `time`, or `time` itself if the job takes none.
+  [[nodiscard]] Picoseconds find_checkpoint(Picoseconds time) const;
+  // The step from `failure_start` has failed, and the next was due at `next_start`.
+  void restart_job(const ClassifiedIncident& cause, Picoseconds failure_start,
+                   Picoseconds next_start);
   void charge_class(std::uint32_t fault_class, double lost_time);
 
   const Job* job_;
@@ -66,14 +87,20 @@ class Course {
   std::uint64_t index_;
   std::size_t candidate_count_;
   Picoseconds bin_duration_;
-  std::map<BlockPattern, IdealTracker> trackers_;
+  std::map<BlockPattern, PatternState> patterns_;
+  FailureTracker failure_tracker_;
+  std::map<std::uint64_t, IncidentCost> failure_costs_;  // By incident id; only in course 0.
+  // What steady faults cost in interleaved groups of the job's slices.
+  std::array<double, 16> slice_overruns_{};
   std::map<StepKind, KindState> kinds_;
   std::vector<ClassCost> classes_;
 
   std::uint64_t step_ = 0;  // The next step, and its start.
   Picoseconds start_{0};
   Picoseconds previous_end_{0};
-  Picoseconds resume_time_{0};        // Of the last restart; checkpoints count from here.
+  Picoseconds resume_time_{0};      // Of the last restart; checkpoints count from here.
+  Picoseconds checkpoint_time_{0};  // The last one before a step with a loss.
+  double loss_since_checkpoint_ = 0.0;
   std::uint32_t previous_class_ = 0;  // The leading one of the last step with a fault.
   int aftermath_step_count_ = 0;      // The next steps that its faults may still slow down.
   // The last lossy class, and the first step that no longer remembers its losses.

@@ -19,6 +19,14 @@ std::uint64_t count_min_round_steps(const Job& job) {
       kRoundPacketCount / std::max(job.get_packet_count(), 1.0), kMinStepCount, kMaxStepCount));
 }
 
+std::uint64_t count_sample_steps(std::span<const Sample> samples) {
+  std::uint64_t count = 0;
+  for (const Sample& sample : samples) {
+    count += sample.steps.size();
+  }
+  return count;
+}
+
 // Of Student's t at 97.5%; within 2% from 3 degrees of freedom on.
 double get_t_quantile(double degrees_of_freedom) {
   return 1.96 + (2.37 + 3.7 / degrees_of_freedom) / degrees_of_freedom;
@@ -50,19 +58,22 @@ Forecast::Forecast(StreamedScenario streamed, SamplingLimits limits, std::uint32
   }
 }
 
-// More samples cannot narrow the spread between the courses by much.
+// Only probes can narrow the spread between the courses by much.
 bool Forecast::is_precise() const {
   constexpr double kNegligibleShare = 0.25;
-  const Interval lost_time = compute_lost_time();
-  const double max_half_width = limits_.precision * std::abs(lost_time.estimate);
-  return lost_time.estimate - lost_time.low <= max_half_width ||
-         compute_half_width(strata_.compute_error(timeline_)) <= kNegligibleShare * max_half_width;
+  const double max_half_width = limits_.precision * std::abs(timeline_.lost_time.mean);
+  return !survey_.has_required_probes() &&
+         (compute_lost_time_half_width() <= max_half_width ||
+          (!survey_.has_probes() && compute_half_width(strata_.compute_error(timeline_)) <=
+                                        kNegligibleShare * max_half_width));
 }
 
 void Forecast::plan_round(const ProgressHandler& handle_progress) {
   const std::size_t sample_count = samples_.size();
   draw_round();
   if (samples_.size() == sample_count) {
+    is_timeline_stale_ |= survey_.has_unexplained_steps();
+    survey_.explain_failed_steps(/*is_final=*/true);
     update_timeline(handle_progress);
   }
 }
@@ -74,9 +85,23 @@ void Forecast::draw_round() {
   }
   // Only the last round depends on the limit, so a resume with a higher one keeps every sample.
   const std::uint64_t round_size = std::max(count_min_round_steps(job_), step_count / 2);
-  is_last_round_ = limits_.step_count - step_count < round_size;
-  std::vector<Sample> samples = strata_.draw_samples(
-      planned_timeline_, std::min(limits_.step_count - step_count, round_size));
+  const std::uint64_t step_budget = limits_.step_count - step_count;
+  is_last_round_ = step_budget < round_size;
+  // A failure costs far more than the transport's excess.
+  std::vector<Sample> probes =
+      survey_.draw_probes(survey_.has_failures() ? round_size * 3 / 4 : round_size / 2);
+  const std::uint64_t strata_budget = round_size - count_sample_steps(probes);
+  std::vector<Sample> samples =
+      strata_.draw_samples(planned_timeline_, std::min(step_budget, strata_budget));
+  if (job_.has_slices()) {
+    assign_own_loads(job_, samples);
+  }
+  while (!probes.empty() &&
+         (step_budget < strata_budget ||
+          count_sample_steps(samples) + count_sample_steps(probes) > step_budget)) {
+    probes.pop_back();
+  }
+  std::ranges::move(probes, std::back_inserter(samples));
   assign_faults(job_, samples);
   std::ranges::move(samples, std::back_inserter(samples_));
 }
@@ -84,23 +109,35 @@ void Forecast::draw_round() {
 void Forecast::finish_round(std::span<const std::vector<sweep::StepResult>> results,
                             const ProgressHandler& handle_progress) {
   for (const std::vector<sweep::StepResult>& steps : results) {
-    strata_.add_results(samples_.at(results_.size()), steps);
+    const Sample& sample = samples_.at(results_.size());
+    if (sample.probed_incident) {
+      survey_.add_results(sample, steps);
+    } else {
+      for (const StepRecord& step : strata_.add_results(sample, steps)) {
+        survey_.add_failed_step(step);
+      }
+    }
     results_.push_back(steps);
   }
+  survey_.explain_failed_steps(/*is_final=*/false);
+  is_timeline_stale_ = true;
   // The first results can change the steps' starts and reveal failures; later ones seldom do.
   constexpr int kReplannedRoundCount = 2;
   if (++round_count_ <= kReplannedRoundCount) {
     update_timeline(handle_progress);
     planned_timeline_ = timeline_;
+    strata_.add_strata(timeline_);
   } else if (limits_.precision != 0.0) {
     update_timeline(handle_progress);
   }
 }
 
 void Forecast::update_timeline(const ProgressHandler& handle_progress) {
-  if (timeline_result_count_ != results_.size()) {
-    timeline_ = compute_timeline(job_, strata_.make_cost_model(), handle_progress);
-    timeline_result_count_ = results_.size();
+  if (is_timeline_stale_) {
+    CostModel costs = strata_.make_cost_model();
+    costs.failures = survey_.has_failures() ? &survey_ : nullptr;
+    timeline_ = compute_timeline(job_, costs, handle_progress);
+    is_timeline_stale_ = false;
   }
 }
 
@@ -132,13 +169,22 @@ std::uint64_t Forecast::count_simulated_steps() const {
   return count;
 }
 
-Interval Forecast::compute_lost_time() const {
+double Forecast::compute_lost_time_half_width() const {
+  constexpr double kSliceDegreesOfFreedom = 15;
   const double sampling_part = compute_half_width(strata_.compute_error(timeline_));
   const double course_part = compute_half_width(timeline_, timeline_.lost_time);
-  const double half_width = std::sqrt(sampling_part * sampling_part + course_part * course_part);
+  const double load_part = compute_half_width({timeline_.load_variance, kSliceDegreesOfFreedom});
+  return std::sqrt(sampling_part * sampling_part + course_part * course_part +
+                   load_part * load_part);
+}
+
+// The steps' own variation can outweigh what faults cost, so an estimate can be negative.
+Interval Forecast::compute_lost_time() const {
+  const double half_width = compute_lost_time_half_width();
   const double mean = timeline_.lost_time.mean;
   const double max_time = std::max(mean, static_cast<double>(job_.get_duration().count()));
-  return {mean, mean - half_width, std::min(mean + half_width, max_time)};
+  return {mean, mean < 0.0 ? mean - half_width : std::max(mean - half_width, 0.0),
+          std::min(mean + half_width, max_time)};
 }
 
 Interval Forecast::compute_restart_count() const {

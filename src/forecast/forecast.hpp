@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "forecast/failure_survey.hpp"
 #include "forecast/strata.hpp"
 
 // What faults cost a long job: the ideal time of every step, corrected by a sample of simulated
@@ -62,15 +63,17 @@ class Forecast {
 
  private:
   [[nodiscard]] bool is_precise() const;
+  [[nodiscard]] double compute_lost_time_half_width() const;
   void draw_round();
   void update_timeline(const ProgressHandler& handle_progress);
 
   Job job_;
   SamplingLimits limits_;
   Timeline timeline_;
-  std::size_t timeline_result_count_ = 0;  // The samples that `timeline_` reflects.
-  Timeline planned_timeline_;              // Its step counts divide the samples.
+  bool is_timeline_stale_ = false;
+  Timeline planned_timeline_;  // Its step counts divide the samples.
   Strata strata_;
+  FailureSurvey survey_{job_};
   std::vector<std::uint64_t> incident_counts_;
   std::vector<Sample> samples_;
   std::vector<std::vector<sweep::StepResult>> results_;

@@ -23,15 +23,6 @@ std::int64_t count_nanoseconds(Picoseconds time) {
   return std::chrono::ceil<std::chrono::nanoseconds>(time).count();
 }
 
-// The start of the outage that is in effect at `time`, or of the next one.
-Picoseconds find_outage_start(const Fault& fault, Picoseconds time) {
-  if (fault.kind != FaultKind::kFlap || time <= fault.start) {
-    return fault.start;
-  }
-  const Picoseconds phase = (time - fault.start) % fault.period;
-  return time - phase + (phase < fault.down_time ? Picoseconds{0} : fault.period);
-}
-
 }  // namespace
 
 void select_worst_incidents(std::vector<IncidentCost>& costs, std::size_t limit) {
@@ -52,7 +43,7 @@ bool IdealTracker::CompareRanks::operator()(const ActiveIncident* left,
 }
 
 StepState IdealTracker::evaluate_step(const StepLoads& loads, Picoseconds start,
-                                      Picoseconds previous_end) {
+                                      Picoseconds previous_end, std::optional<Picoseconds> tail) {
   loads_ = &loads;
   start_ = start;
   step_incidents_.clear();
@@ -71,7 +62,7 @@ StepState IdealTracker::evaluate_step(const StepLoads& loads, Picoseconds start,
   for (Picoseconds end = start + loads.ideal_time; true;
        end = start + loads.ideal_time + get_max_overrun().time) {
     window_end_ = end;
-    admit_incidents(end);
+    admit_incidents(end, tail);
     apply_changes(end);
     update_overruns();
     if (start + loads.ideal_time + get_max_overrun().time <= end) {
@@ -80,14 +71,19 @@ StepState IdealTracker::evaluate_step(const StepLoads& loads, Picoseconds start,
   }
 }
 
-void IdealTracker::admit_incidents(Picoseconds window_end) {
-  while (stream_.get_next_start() < window_end) {
-    const ClassifiedIncident next = stream_.pop_incident();
+void IdealTracker::admit_incidents(Picoseconds window_end, std::optional<Picoseconds> tail) {
+  const Picoseconds round_trip = job_->get_scenario().fabric.get_unloaded_round_trip();
+  while (stream_.get_next_start() < window_end + tail.value_or(Picoseconds{0})) {
+    ClassifiedIncident next = stream_.pop_incident();
     if (next.fault.end <= start_) {
       continue;
     }
     ActiveIncident& incident = incidents_[next.id];
     incident.cost.incident = next;
+    // The bound's last bytes leave a round trip before its end, and stand for the tail's packets.
+    if (tail && next.fault.start >= window_end - round_trip) {
+      next.fault.start = std::max(next.fault.start - *tail - round_trip, start_);
+    }
     next.append_faults(incident.faults);
     for (const metrics::Resource resource :
          metrics::list_covered_resources(next.fault, job_->get_topology())) {
@@ -344,20 +340,54 @@ bool IdealTracker::has_fatal_outage(const metrics::ResourceLoad& load,
       })) {
     return true;
   }
-  if (delay < scenario.transport.timeout) {
+  const Picoseconds timeout = scenario.transport.timeout;
+  // `delay` is that of the last busy period.
+  if (delay < timeout && load.periods.size() == 1) {
     return false;
   }
+  const metrics::StepFaults no_faults;
+  metrics::ResourceTimeline fault_free(scenario, job_->get_topology(), no_faults, load.resource);
   metrics::ResourceTimeline timeline(scenario, job_->get_topology(), faults, load.resource);
   return std::ranges::any_of(faults.faults, [&](const Fault* fault) {
+    const Picoseconds outage_start = find_outage_start(*fault, start_) - start_;
+    if (fault->end - start_ - std::max(outage_start, {}) < timeout) {
+      return false;
+    }
+    // The first busy period that the outage can reach. Other faults can prolong the last one.
+    const auto period = std::ranges::partition_point(
+        load.periods.begin(), load.periods.end() - 1, [&](const Demand& demand) {
+          return fault_free.compute_finish_time(demand) <= outage_start;
+        });
     // A round trip later, what was on the wire has passed.
-    const Demand byte{.start = std::max(find_outage_start(*fault, start_) - start_, first_start) +
-                               scenario.fabric.get_unloaded_round_trip(),
-                      .wire_size = 1,
-                      .forwarding_delay = Picoseconds{0},
-                      .distance = scenario.fabric.get_max_distance()};
-    return byte.start < end &&
-           timeline.compute_finish_time(byte) - byte.start >= scenario.transport.timeout;
+    const Demand byte{
+        .start = std::max(outage_start, period->start) + scenario.fabric.get_unloaded_round_trip(),
+        .wire_size = 1,
+        .forwarding_delay = Picoseconds{0},
+        .distance = scenario.fabric.get_max_distance()};
+    return byte.start < end && timeline.compute_finish_time(byte) - byte.start >= timeout;
   });
+}
+
+// An overrun that no incident gives alone belongs to the latest one on its connection, and such a
+// failure also to the latest one on its resource.
+IdealTracker::ActiveIncident* IdealTracker::find_leader(Overrun overrun) const {
+  ActiveIncident* const costliest = *ranking_.begin();
+  if (costliest->solitary_overrun < overrun && connection_overrun_ == overrun) {
+    return connection_incident_;
+  }
+  if (!overrun.fails || costliest->solitary_overrun.fails) {
+    return costliest;
+  }
+  ActiveIncident* latest = nullptr;
+  for (const auto& [key, resource] : resources_) {
+    for (ActiveIncident* const incident : resource.incidents) {
+      if (resource.overrun.fails && incident->is_ranked &&
+          (latest == nullptr || incident->cost.incident.id > latest->cost.incident.id)) {
+        latest = incident;
+      }
+    }
+  }
+  return latest != nullptr ? latest : costliest;
 }
 
 StepState IdealTracker::classify_step(Picoseconds previous_end) {
@@ -375,9 +405,7 @@ StepState IdealTracker::classify_step(Picoseconds previous_end) {
     }
     return state;
   }
-  const bool is_joint =
-      connection_overrun_ > (*ranking_.begin())->solitary_overrun && connection_overrun_ == overrun;
-  leader_ = is_joint ? connection_incident_ : *ranking_.begin();
+  leader_ = find_leader(overrun);
   state.event = overrun.fails                                        ? StepEvent::kFailure
                 : overrun.time > kMinStallRatio * loads_->ideal_time ? StepEvent::kStall
                                                                      : StepEvent::kSteady;
@@ -408,14 +436,6 @@ void IdealTracker::charge_overrun(double lost_time) {
     charge_rate_ += lost_time / static_cast<double>(total_weight);
   } else if (leader_ != nullptr) {
     leader_->cost.lost_time += lost_time;
-  }
-}
-
-void IdealTracker::charge_restart(double lost_time) {
-  if (leader_ != nullptr) {
-    IncidentCost& cost = leader_->cost;
-    cost.lost_time += lost_time;
-    ++cost.restart_count;
   }
 }
 

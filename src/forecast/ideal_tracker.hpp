@@ -57,15 +57,18 @@ class IdealTracker {
   explicit IdealTracker(const Job& job) : job_(&job), stream_(job.get_classes()) {}
 
   // For a step with `loads` from `start`, which must not decrease. The previous step with a write
-  // ended at `previous_end`.
-  StepState evaluate_step(const StepLoads& loads, Picoseconds start, Picoseconds previous_end);
+  // ended at `previous_end`. If `tail` is set, the step lasts that much longer than its bound, and
+  // a fault that starts before its last ACK delays it.
+  StepState evaluate_step(const StepLoads& loads, Picoseconds start, Picoseconds previous_end,
+                          std::optional<Picoseconds> tail = std::nullopt);
 
   // These refer to the last evaluated step. The first is by class, for those with an incident in
   // effect.
   [[nodiscard]] const std::map<std::uint32_t, ClassShare>& get_shares() const { return shares_; }
   // Divides `lost_time` among the incidents, in proportion to what each adds alone.
   void charge_overrun(double lost_time);
-  void charge_restart(double lost_time);
+  // The incident that decides the step's event. Requires one from kSteady on.
+  [[nodiscard]] const ClassifiedIncident& get_leader() const { return leader_->cost.incident; }
 
   // Call once, after the last step.
   std::vector<IncidentCost> take_worst_incidents();
@@ -90,7 +93,7 @@ class IdealTracker {
     bool is_ranked = false;     // In `ranking_` and `shares_`.
     bool is_changed = false;
 
-    [[nodiscard]] const Fault& get_fault() const { return cost.incident.fault; }
+    [[nodiscard]] const Fault& get_fault() const { return faults.front(); }
   };
 
   struct CoveredResource {
@@ -108,7 +111,7 @@ class IdealTracker {
 
   using Change = std::pair<Picoseconds, std::uint64_t>;  // A time, and an incident's id.
 
-  void admit_incidents(Picoseconds window_end);
+  void admit_incidents(Picoseconds window_end, std::optional<Picoseconds> tail);
   void apply_changes(Picoseconds window_end);
   // Removes `incident` if it has ended, and else queues its next change.
   void schedule_incident(ActiveIncident& incident);
@@ -127,6 +130,7 @@ class IdealTracker {
   [[nodiscard]] bool has_fatal_outage(const metrics::ResourceLoad& load,
                                       const metrics::StepFaults& faults, Picoseconds delay) const;
   [[nodiscard]] bool is_fast_flap(const Fault& fault) const;
+  [[nodiscard]] ActiveIncident* find_leader(Overrun overrun) const;
   [[nodiscard]] StepState classify_step(Picoseconds previous_end);
   [[nodiscard]] Overrun get_max_overrun() const {
     return std::max(connection_overrun_, overruns_.empty() ? Overrun{} : *overruns_.rbegin());

@@ -24,6 +24,9 @@ constexpr std::size_t kMaxPatternCount = 64;
 // About 10 s of processor time for each pass over the job.
 constexpr double kMaxDrawnWriteCount = 5e7;
 
+// Each slice evaluates all faults in effect again.
+constexpr std::uint64_t kMaxSliceCount = 4096;
+
 // The chains of one step then take at most about 256 MB.
 constexpr std::uint64_t kMaxChainWriteCount = 4'000'000;
 
@@ -84,6 +87,22 @@ ResourceKey get_load_key(const ResourceLoad& load) { return get_resource_key(loa
 
 }  // namespace
 
+Picoseconds find_outage_start(const Fault& fault, Picoseconds time) {
+  if (fault.kind != FaultKind::kFlap || time <= fault.start) {
+    return fault.start;
+  }
+  const Picoseconds phase = (time - fault.start) % fault.period;
+  return time - phase + (phase < fault.down_time ? Picoseconds{0} : fault.period);
+}
+
+bool can_fail_step(const Fault& fault, Picoseconds start, Picoseconds end, Picoseconds timeout) {
+  const bool has_long_outages = fault.kind == FaultKind::kFlap && fault.down_time >= timeout;
+  const Picoseconds outage_start = has_long_outages ? find_outage_start(fault, start) : fault.start;
+  const Picoseconds outage_end =
+      has_long_outages ? std::min(outage_start + fault.down_time, fault.end) : fault.end;
+  return outage_start < end && outage_end - std::max(start, outage_start) >= timeout;
+}
+
 const ResourceLoad* StepLoads::find_load(ResourceKey key) const {
   const auto load = std::ranges::lower_bound(loads, key, {}, get_load_key);
   return load != loads.end() && get_load_key(*load) == key ? &*load : nullptr;
@@ -113,11 +132,9 @@ Job::Job(StreamedScenario streamed, std::uint32_t thread_count)
                                  kMaxPatternCount));
   }
   find_fault_types();
-  drawn_step_count_ = count_drawn_steps();
-  cached_loads_.resize(std::min(
-      drawn_step_count_, kMaxCacheSize / (estimate_memory_size(get_pattern_loads(get_pattern(0))) +
-                                          estimate_graph_size(scenario, plan_))));
-  compute_drawn_loads(0, cached_loads_);
+  if (has_draws(scenario)) {
+    draw_loads();
+  }
 }
 
 void Job::find_fault_types() {
@@ -142,7 +159,7 @@ void Job::find_fault_types() {
   }
 }
 
-std::uint64_t Job::count_drawn_steps() const {
+void Job::draw_loads() {
   constexpr double kWritesPerNic = 4;  // The cost of a NIC's own bounds.
   const Scenario& scenario = get_scenario();
   const Picoseconds min_period =
@@ -152,9 +169,19 @@ std::uint64_t Job::count_drawn_steps() const {
   const std::uint64_t node_count = estimate_graph_size(scenario, plan_) / sizeof(Picoseconds);
   const double write_count = static_cast<double>(plan_.get_write_count() + node_count) +
                              kWritesPerNic * scenario.fabric.get_nic_count();
-  return has_draws(scenario) && write_count * static_cast<double>(step_count) <= kMaxDrawnWriteCount
-             ? step_count
-             : 0;
+  const auto max_drawn_count = static_cast<std::uint64_t>(kMaxDrawnWriteCount / write_count);
+  drawn_step_count_ = step_count <= max_drawn_count ? step_count : 0;
+  cached_loads_.resize(
+      std::min(drawn_step_count_ != 0 ? step_count : std::min(max_drawn_count, kMaxSliceCount),
+               kMaxCacheSize / (estimate_memory_size(get_pattern_loads(get_pattern(0))) +
+                                estimate_graph_size(scenario, plan_))));
+  compute_drawn_loads(0, cached_loads_);
+  if (drawn_step_count_ == 0 && cached_loads_.size() > 1) {
+    slice_step_count_ = step_count / cached_loads_.size() + 1;
+    for (const StepLoads& loads : cached_loads_) {
+      slice_loads_[get_pattern(loads.step)].push_back(&loads);
+    }
+  }
 }
 
 std::uint64_t Job::count_remembering_steps() const {
@@ -172,7 +199,7 @@ BlockPattern Job::get_pattern(std::uint64_t step) const {
 }
 
 std::uint64_t Job::count_equal_steps(std::uint64_t step) const {
-  std::uint64_t count = INT64_MAX;
+  std::uint64_t count = slice_step_count_ - step % slice_step_count_;
   for (const std::uint32_t interval : step_intervals_) {
     count = std::min(count, step % interval == 0 ? 1 : interval - step % interval);
   }
@@ -253,6 +280,12 @@ bool Job::can_connection_overrun(const StepLoads& loads, int plane_count) const 
   return kMargin * max_connection_size_ >=
          plane_count * get_scenario().fabric.link_rate.get_bytes_per_picosecond() *
              static_cast<double>(loads.ideal_time.count());
+}
+
+const StepLoads& Job::get_typical_loads(std::uint64_t step) const {
+  const auto entry = slice_loads_.find(get_pattern(step));
+  return entry == slice_loads_.end() ? get_pattern_loads(get_pattern(step))
+                                     : *entry->second[get_slice(step) % entry->second.size()];
 }
 
 const StepLoads& Job::get_pattern_loads(BlockPattern pattern) const {

@@ -28,6 +28,12 @@ inline bool is_lossy(const Fault& fault) {
          fault.kind == FaultKind::kFlap;
 }
 
+// The start of the outage that is in effect at `time`, or of the next one.
+Picoseconds find_outage_start(const Fault& fault, Picoseconds time);
+
+// Whether `fault` is in effect in the step from `start` to `end`, and then for a whole `timeout`.
+bool can_fail_step(const Fault& fault, Picoseconds start, Picoseconds end, Picoseconds timeout);
+
 // The traffic of one step, without faults.
 struct StepLoads {
   std::uint64_t step = 0;
@@ -68,11 +74,11 @@ class Job {
   [[nodiscard]] std::uint32_t get_thread_count() const { return thread_count_; }
 
   [[nodiscard]] BlockPattern get_pattern(std::uint64_t step) const;
-  // The number of consecutive steps from `step` on that have its pattern, or less.
+  // The number of consecutive steps from `step` on that have its typical loads, or less.
   [[nodiscard]] std::uint64_t count_equal_steps(std::uint64_t step) const;
 
   // The steps below this index are cheap enough to have loads of their own draws. Any other has
-  // those of its pattern, and the samples correct the difference.
+  // typical loads.
   [[nodiscard]] std::uint64_t get_drawn_step_count() const { return drawn_step_count_; }
   // Of some consecutive drawn steps from `step` on. The result may refer to `buffer`.
   std::span<const StepLoads> get_drawn_loads(std::uint64_t step,
@@ -84,13 +90,20 @@ class Job {
   [[nodiscard]] bool can_connection_overrun(const StepLoads& loads, int plane_count) const;
   // Those of the first step that has `pattern`.
   [[nodiscard]] const StepLoads& get_pattern_loads(BlockPattern pattern) const;
+  // Those of some step with the pattern of `step`. If the steps draw their traffic, each slice of
+  // the job has another one's.
+  [[nodiscard]] const StepLoads& get_typical_loads(std::uint64_t step) const;
+  [[nodiscard]] std::uint64_t get_slice(std::uint64_t step) const {
+    return step / slice_step_count_;
+  }
+  [[nodiscard]] bool has_slices() const { return !slice_loads_.empty(); }
+  [[nodiscard]] StepLoads compute_loads(std::uint64_t step, std::uint32_t thread_count) const;
 
  private:
   void find_fault_types();
-  [[nodiscard]] StepLoads compute_loads(std::uint64_t step, std::uint32_t thread_count) const;
   // Fills `loads`, from `first_step` on.
   void compute_drawn_loads(std::uint64_t first_step, std::span<StepLoads> loads) const;
-  [[nodiscard]] std::uint64_t count_drawn_steps() const;
+  void draw_loads();
 
   StreamedScenario streamed_;
   std::uint32_t thread_count_;
@@ -100,8 +113,10 @@ class Job {
   std::vector<bool> lossy_classes_;
   std::vector<std::uint32_t> step_intervals_;  // The distinct values of `every` above 1.
   std::uint64_t drawn_step_count_ = 0;
-  std::vector<StepLoads> cached_loads_;  // Of the first drawn steps.
-  double max_connection_size_;           // In one step; an upper bound.
+  std::vector<StepLoads> cached_loads_;                                // Of the first drawn steps.
+  std::map<BlockPattern, std::vector<const StepLoads*>> slice_loads_;  // From `cached_loads_`.
+  std::uint64_t slice_step_count_ = INT64_MAX;
+  double max_connection_size_;  // In one step; an upper bound.
   mutable std::mutex mutex_;
   mutable std::map<BlockPattern, StepLoads> pattern_loads_;
 };

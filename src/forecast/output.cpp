@@ -139,7 +139,9 @@ Json make_samples_json(const Comparison& comparison, std::size_t point_index) {
          {"step", step.index},
          {"start_ns", report::make_time_json(step.start)},
          {"step_count", sample.steps.size()},
-         {"event", kEventNames.at(sample.is_control ? 0 : static_cast<int>(step.kind.event))},
+         {"event", sample.probed_incident
+                       ? "probe"
+                       : kEventNames.at(sample.is_control ? 0 : static_cast<int>(step.kind.event))},
          {"fault_count", sample.faults.size()},
          {"slowest_ns", report::make_time_json(result.slowest_time)},
          {"ideal_ns", report::make_time_json(result.fault_free_ideal_time +

@@ -72,7 +72,10 @@ class FaultCollector {
 
   // Call in the order of the start times.
   void add_incident(const ClassifiedIncident& incident) {
-    if (incident.fault.start >= get_end()) {
+    const std::optional<std::uint64_t> probed_id = sample_->probed_incident;
+    if (incident.fault.start >= get_end() ||
+        (probed_id &&
+         (sample_->is_isolated ? incident.id != *probed_id : incident.id > *probed_id))) {
       return;
     }
     if (incident.fault.end > min_end_time_) {
@@ -139,6 +142,26 @@ void assign_faults(const Job& job, std::span<Sample> samples) {
     }
   }
   std::ranges::for_each(collectors, &FaultCollector::replay_history);
+}
+
+void assign_own_loads(const Job& job, std::span<Sample> samples) {
+  std::vector<StepRecord*> steps;
+  for (Sample& sample : samples) {
+    for (std::size_t index = sample.warm_up_count;
+         !sample.is_control && index < sample.steps.size(); ++index) {
+      steps.push_back(&sample.steps[index]);
+    }
+  }
+  std::ranges::stable_sort(steps, {}, &StepRecord::start);
+  IdealTracker tracker(job);
+  for (StepRecord* const step : steps) {
+    // A later event depends on a fault's start, and so on the timeline's own course.
+    if (step->ideal_time.count() != 0 && step->kind.event < StepEvent::kOnset) {
+      const StepLoads loads = job.compute_loads(step->index, job.get_thread_count());
+      step->ideal_time = loads.ideal_time;
+      step->overrun = tracker.evaluate_step(loads, step->start, step->start).overrun;
+    }
+  }
 }
 
 Scenario make_sample_scenario(const Job& job, const Sample& sample) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,15 +11,22 @@ namespace spray::forecast {
 
 // Consecutive steps of the job that are simulated as one ordinary run.
 struct Sample {
-  std::vector<StepRecord> steps;
+  std::vector<StepRecord> steps{};
   std::size_t warm_up_count = 0;  // The first steps only give the NICs their history.
   bool is_control = false;        // It runs without faults, and measures the healthy step.
+  // Of a FailureSurvey's probe, which omits the later incidents, or if isolated all others.
+  std::optional<std::uint64_t> probed_incident{};
+  bool is_isolated = false;
   std::vector<Fault> faults{};
 };
 
 // Sets the faults of `samples`, in one pass over those of `job`. Throws InputError if one has more
 // than a scenario may.
 void assign_faults(const Job& job, std::span<Sample> samples);
+
+// Gives the measured steps of `samples` the ideal times of their own traffic, in place of their
+// slices'.
+void assign_own_loads(const Job& job, std::span<Sample> samples);
 
 Scenario make_sample_scenario(const Job& job, const Sample& sample);
 

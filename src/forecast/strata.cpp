@@ -136,34 +136,39 @@ void Strata::Stratum::add_observation(const Observation& observation) {
   }
 }
 
-Strata::Strata(const Job& job, const Timeline& timeline) : job_(&job) {
+void Strata::add_strata(const Timeline& timeline) {
+  const Job& job = *job_;
+  const std::size_t earlier_count = strata_.size();
   double total_importance = 0.0;
   for (const auto& [kind, totals] : timeline.kinds) {
     total_importance += kind.event == StepEvent::kHealthy
                             ? 0.0
                             : totals.step_count * guess_deviation(job, kind, totals);
   }
-  const auto add_stratum = [&](const StepKind& kind) {
+  const auto add_steps = [&](const StepKind& kind, const KindTotals& totals, double deviation) {
     const auto [entry, is_new] = indices_.emplace(kind, strata_.size());
     if (is_new) {
       strata_.push_back({kind.pattern, kind.event == StepEvent::kHealthy});
     }
-    return entry->second;
+    if (entry->second >= earlier_count) {
+      add_candidates(entry->second, totals, deviation);
+    }
   };
   for (const auto& [kind, totals] : timeline.kinds) {
     if (totals.ideal_time == 0.0) {
       continue;
     }
-    add_candidates(add_stratum(get_control_kind(kind.pattern)), totals,
-                   guess_deviation(job, get_control_kind(kind.pattern), totals));
+    add_steps(get_control_kind(kind.pattern), totals,
+              guess_deviation(job, get_control_kind(kind.pattern), totals));
     if (kind.event != StepEvent::kHealthy) {
       const double deviation = guess_deviation(job, kind, totals);
       const bool is_important =
           totals.step_count * deviation >= kMinStratumImportance * total_importance;
-      add_candidates(add_stratum(is_important ? kind : get_pooled_kind(kind)), totals, deviation);
+      add_steps(is_important || indices_.contains(kind) ? kind : get_pooled_kind(kind), totals,
+                deviation);
     }
   }
-  for (Stratum& stratum : strata_) {
+  for (Stratum& stratum : std::span(strata_).subspan(earlier_count)) {
     double weight = 0.0;
     for (const Candidate& candidate : stratum.candidates) {
       weight += candidate.weight;
@@ -361,8 +366,21 @@ std::vector<Sample> Strata::draw_samples(const Timeline& timeline, std::uint64_t
   }
 }
 
-void Strata::add_results(const Sample& sample, std::span<const sweep::StepResult> results) {
-  for (const StepGroup& group : group_steps(sample)) {
+std::vector<StepRecord> Strata::add_results(const Sample& sample,
+                                            std::span<const sweep::StepResult> results) {
+  std::vector<StepRecord> failed_steps;
+  for (StepGroup& group : group_steps(sample)) {
+    std::erase_if(group.positions, [&](std::size_t position) {
+      const bool is_unexpected = !sample.is_control && results[position].has_failed &&
+                                 sample.steps[position].kind.event != StepEvent::kFailure;
+      if (is_unexpected) {
+        failed_steps.push_back(sample.steps[position]);
+      }
+      return is_unexpected;
+    });
+    if (group.positions.empty()) {
+      continue;
+    }
     double excess = 0.0;
     double failure_count = 0.0;
     for (const std::size_t position : group.positions) {
@@ -377,6 +395,7 @@ void Strata::add_results(const Sample& sample, std::span<const sweep::StepResult
     stratum.add_observation(
         {excess / count, group.get_weight(), std::max<std::size_t>(sample.warm_up_count, 1)});
   }
+  return failed_steps;
 }
 
 StepCost Strata::estimate_cost(const StepKind& kind, Picoseconds ideal_time) const {
@@ -390,6 +409,7 @@ StepCost Strata::estimate_cost(const StepKind& kind, Picoseconds ideal_time) con
                     estimate_variance(stratum) / stratum.excesses.weight};
   };
   cost.healthy_excess = estimate_mean(*control);
+  cost.has_control = true;
   // The courses draw from a bounded range, which has to include the tails.
   cost.healthy_excess.variance *= 2;
   cost.step_variance = estimate_variance(*control);

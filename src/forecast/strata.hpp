@@ -25,15 +25,20 @@ StepCost guess_cost(const StepKind& kind, Picoseconds ideal_time);
 // journal/forecast-estimator.md has the measurements behind the design and the constants.
 class Strata {
  public:
-  // Each kind of step of `timeline` that can matter becomes a stratum, and the others share one.
   // `job` must outlive the object.
-  Strata(const Job& job, const Timeline& timeline);
+  Strata(const Job& job, const Timeline& timeline) : job_(&job) { add_strata(timeline); }
+
+  // Each kind of step of `timeline` that can matter becomes a stratum, and the others share one.
+  // The existing strata keep their candidates.
+  void add_strata(const Timeline& timeline);
 
   // The samples that lower the error most, with at most `step_budget` steps and without their
   // faults. With a lower budget, the result is a prefix.
   std::vector<Sample> draw_samples(const Timeline& timeline, std::uint64_t step_budget);
-  // `results` has each step of `sample`.
-  void add_results(const Sample& sample, std::span<const sweep::StepResult> results);
+  // `results` has each step of `sample`. Returns the measured steps that have failed against their
+  // ideal times, which it omits.
+  std::vector<StepRecord> add_results(const Sample& sample,
+                                      std::span<const sweep::StepResult> results);
 
   // The result refers to this object.
   [[nodiscard]] CostModel make_cost_model() const;

@@ -75,6 +75,7 @@ void add_course(Timeline& course, double share, Timeline& total) {
       sum.candidates.emplace_back(std::move(candidate)).weight *= share;
     }
   }
+  total.load_variance += share * course.load_variance;
   total.classes.resize(course.classes.size());
   for (std::size_t index = 0; index < course.classes.size(); ++index) {
     const ClassCost& cost = course.classes[index];

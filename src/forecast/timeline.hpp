@@ -1,11 +1,13 @@
 #pragma once
 
+#include <cmath>
 #include <compare>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <vector>
 
+#include "base/hash.hpp"
 #include "forecast/ideal_tracker.hpp"
 #include "forecast/job.hpp"
 
@@ -45,19 +47,37 @@ struct Candidate {
 struct Estimate {
   double mean = 0.0;
   double variance = 0.0;  // Of `mean`.
+
+  // For a `quantile` in [0, 1) of a uniform distribution with that mean and variance.
+  [[nodiscard]] double get_quantile(double quantile) const {
+    return mean + (quantile - 0.5) * std::sqrt(12 * variance);
+  }
 };
+
+// Course 0 takes the median. Two consecutive others err in opposite directions, so that their mean
+// does not.
+double draw_course_quantile(std::uint64_t course_index, std::uint64_t seed, auto purpose,
+                            auto... keys) {
+  const double quantile =
+      convert_to_unit_interval(hash_values(seed, purpose, (course_index + 1) / 2, keys...));
+  return course_index == 0 ? 0.5 : (course_index % 2 == 0 ? quantile : 1.0 - quantile);
+}
 
 // What the samples say of one kind of step.
 struct StepCost {
-  Estimate healthy_excess;  // Of a step without faults, over its ideal time.
-  Estimate excess;          // What the transport loses beyond that and the overrun.
-  Estimate failure_probability;
-  double step_variance = 0.0;  // Of one step's time about the sum of the two means.
+  Estimate healthy_excess;       // Of a step without faults, over its ideal time.
+  Estimate excess;               // What the transport loses beyond that and the overrun.
+  Estimate failure_probability;  // Of a step that fails by its ideal time; otherwise 0.
+  double step_variance = 0.0;    // Of one step's time about the sum of the two means.
+  bool has_control = false;      // Samples have measured `healthy_excess`.
 };
+
+class FailureSurvey;
 
 struct CostModel {
   std::function<StepCost(const StepKind&, Picoseconds ideal_time)> get_cost;  // Thread-safe.
-  std::vector<double> type_excesses;  // By fault type: what the transport loses to it alone.
+  std::vector<double> type_excesses;        // By fault type: what the transport loses to it alone.
+  const FailureSurvey* failures = nullptr;  // Null if it has found none.
 };
 
 struct ClassCost {
@@ -84,6 +104,7 @@ struct Timeline {
       worst_incidents;  // Of the first course, without the transport's excess.
   Estimate lost_time;   // The variances are those between the courses.
   Estimate restart_count;
+  double load_variance = 0.0;  // Of `lost_time`, from the slices' typical loads.
   std::size_t course_count = 1;
 };
 

@@ -111,11 +111,102 @@ TEST(TimelineTest, FailedStepCostsItsRestartAndTheWorkSinceTheCheckpoint) {
 
   // The host is still down after the first restart.
   EXPECT_EQ(forecast.compute_restart_count().estimate, 2);
-  EXPECT_NEAR(forecast.get_timeline().classes[0].restart_time, convert_time(17min + 2 * 10min),
-              1e3);
+  // Each failed step is lost too: its timeout, and its ideal time with the guessed excess.
+  const double step_time =
+      convert_time(100ms) + 1.05 * convert_time(forecast.get_job().get_pattern_loads(0).ideal_time);
+  EXPECT_NEAR(forecast.get_timeline().classes[0].restart_time,
+              convert_time(17min + 2 * 10min) + 2 * step_time, 1e3);
   EXPECT_EQ(forecast.get_timeline().classes[1].restart_time, 0);
   EXPECT_NEAR(forecast.count_steps(), 160 * 60, 3);
   EXPECT_EQ(forecast.get_timeline().worst_incidents.at(0).restart_count, 2);
+}
+
+TEST(TimelineTest, JobWithoutASuccessfulStepLosesItsDuration) {
+  for (const char* const job : {"job={compute_time='2s'}", "job={step_period='1s'}",
+                                "job={compute_time='2s', checkpoint_period='1min'}",
+                                "job={compute_time='2s', restart_time='7min'}"}) {
+    const Forecast forecast =
+        make_forecast(kRingJob, 1h, {job, "fault.0={target='host', kind='crash'}"});
+
+    EXPECT_NEAR(forecast.compute_lost_time().estimate, convert_time(1h), 1e6) << job;
+  }
+}
+
+// Nothing is saved before the failure, however slow the steps were.
+TEST(TimelineTest, LostWorkExcludesWhatFaultsHadCostIt) {
+  const Forecast forecast =
+      make_forecast(kRingJob, 1h,
+                    {"job={compute_time='50us', restart_time='1h', checkpoint_period='2h'}",
+                     "fault.0={target='plane', plane='0-1', kind='down'}",
+                     "fault.1={target='nic', kind='down', at='50min'}"});
+
+  EXPECT_GT(forecast.get_timeline().classes[0].lost_time, convert_time(10min));
+  EXPECT_NEAR(forecast.compute_lost_time().estimate, convert_time(1h), 1e6);
+}
+
+TEST(TimelineTest, CrashBetweenStepsRestartsTheJobOnlyIfItHasTheHost) {
+  for (const int host : {0, 5}) {
+    const Forecast forecast =
+        make_forecast(kRingJob, 1h,
+                      {"job={step_period='60s', restart_time='10min'}", "traffic.hosts=0-3",
+                       "fault.0={target='host', kind='crash', at='610s', duration='40s', host=" +
+                           std::to_string(host) + "}"});
+
+    EXPECT_EQ(forecast.compute_restart_count().estimate, host == 0 ? 1 : 0);
+  }
+}
+
+TEST(TimelineTest, OutageFailsAnyBusyPeriodThatItCovers) {
+  for (const auto& [start, expected_count] : {std::pair("0s", 1), {"100ms", 0}, {"900ms", 1}}) {
+    const Forecast forecast = make_forecast(
+        kRingJob, 5s,
+        {"job={step_period='10s'}", "traffic.name=first",
+         "traffic.1={name='second', pattern='ring', size='1MiB', after='first', compute='1s'}",
+         "traffic.2={pattern='ring', size='1MiB', after='second', compute='1s'}",
+         std::string("fault.0={target='nic', kind='down', duration='500ms', at='") + start + "'}"});
+
+    EXPECT_EQ(forecast.compute_restart_count().estimate, expected_count) << start;
+  }
+}
+
+TEST(TimelineTest, RestartBelongsToAFaultOfTheFailingResource) {
+  const Forecast forecast = make_forecast(
+      kRingJob, 1h,
+      {"job={step_period='1s', restart_time='10min'}",
+       "fault.0={target='nic', nic=11, kind='degrade', rate='10Gbps'}",
+       "fault.1={target='nic-link', nic=0, plane='1-3', kind='down'}",
+       "fault.2={target='leaf', leaf=0, plane=0, kind='down', at='10min', duration='1min'}"});
+
+  const std::vector<ClassCost>& classes = forecast.get_timeline().classes;
+  EXPECT_EQ(classes[0].restart_count, 0);
+  EXPECT_EQ(classes[2].restart_count, 1);
+}
+
+// Each step ranks the hosts anew, so a dead port costs the same on any NIC.
+TEST(TimelineTest, SlowLongJobHasTheSkewOfManySteps) {
+  const std::string text = R"(
+fabric = { hosts = 8, nics_per_host = 1, planes = 2, nics_per_leaf = 4 }
+traffic = [{ pattern = "all-to-all", size = "64KiB", skew = 1.5 }]
+fault = [{ target = "nic-link", kind = "down", plane = 0 }]
+)";
+  for (const std::string nic : {"fault.nic=0", "fault.nic=7"}) {
+    const double expected_time =
+        sum_exact_overruns(parse_scenario(text, {nic, "job.steps=4000"})) / 4000;
+
+    const Forecast forecast = make_forecast(text, 720h, {nic});
+
+    EXPECT_NEAR(forecast.compute_lost_time().estimate / forecast.count_steps(), expected_time,
+                0.1 * expected_time);
+  }
+}
+
+TEST(TimelineTest, IntervalOfAPositiveLossHasNoNegativeBound) {
+  const Interval lost_time =
+      make_forecast(kRingJob, 1h, {"fault.0={target='fabric-link', kind='down'}"})
+          .compute_lost_time();
+
+  EXPECT_GT(lost_time.high, 2 * lost_time.estimate);
+  EXPECT_EQ(lost_time.low, 0);
 }
 
 TEST(TimelineTest, SlowResourceDoesNotFailItsStep) {
@@ -267,6 +358,71 @@ TEST(SamplingTest, WarmUpReplaysARecentLossyFault) {
   EXPECT_EQ(replayed.kind, FaultKind::kDrop);
   EXPECT_EQ(replayed.start, scenario.job.start_time);
   EXPECT_EQ(replayed.end, replayed.start + sample->steps.front().ideal_time);
+}
+
+// The steps take 10 us more than their ideal time, and the NIC fails 5 us before their end.
+TEST(SamplingTest, OutageAfterTheIdealEndStallsItsStep) {
+  const Picoseconds ideal_time =
+      make_forecast(kRingJob, 1s, {"fabric.spines=4"}).get_job().get_pattern_loads(0).ideal_time;
+  const auto start = std::chrono::ceil<std::chrono::nanoseconds>(3s + ideal_time + 5us);
+  Forecast forecast = make_forecast(
+      kRingJob, 6s,
+      {"fabric.spines=4", "fault.0={target='nic', kind='down', duration='50ms', at='" +
+                              std::to_string(start.count()) + "ns'}"},
+      {40, 0.0});
+
+  finish_sampling(forecast, [](const StepRecord& step) {
+    return sweep::StepResult{step.ideal_time + step.overrun + 10us, step.ideal_time};
+  });
+
+  EXPECT_NEAR(forecast.compute_lost_time().estimate, convert_time(50ms), convert_time(1ms));
+}
+
+// A step fails while a link of spine 0 is down, which is one fault in three of its class. Harmless
+// faults of another class come and go meanwhile.
+TEST(SamplingTest, FailureBelongsToAnIncidentAndNotToItsClass) {
+  const std::string text = std::string(kRingJob) + R"(
+transport = { path_selection = "ecmp", congestion_control = "dcqcn" }
+job = { step_period = "300ms", restart_time = "1min" }
+fault_process = [
+  { target = "fabric-link", kind = "down", silent = true, per_hour = 0.004, repair_time = "1h", until = "240h" },
+  { target = "nic-link", kind = "drop", probability = 0.001, per_hour = 0.1, repair_time = "1min", until = "240h" },
+])";
+  const auto is_fatal = [](const Fault& fault, Picoseconds time) {
+    return fault.kind == FaultKind::kDown && fault.spine == 0 && fault.start <= time &&
+           time < fault.end;
+  };
+  const std::vector<Fault> faults = parse_scenario(text).faults;
+  Picoseconds expected_time{0};
+  for (Picoseconds time{0}; time < 240h; time += 1min) {
+    expected_time +=
+        std::ranges::any_of(faults, [&](const Fault& fault) { return is_fatal(fault, time); })
+            ? 1min
+            : 0min;
+  }
+  Forecast forecast = make_forecast(text, 240h, {}, {600, 0.0});
+
+  for (forecast.plan_round(ignore_progress);
+       forecast.get_samples().size() != forecast.get_results().size();
+       forecast.plan_round(ignore_progress)) {
+    std::vector<std::vector<sweep::StepResult>> results;
+    for (const Sample& sample :
+         std::span(forecast.get_samples()).subspan(forecast.get_results().size())) {
+      results.emplace_back();
+      for (const StepRecord& step : sample.steps) {
+        const bool fails = std::ranges::any_of(
+            sample.faults, [&](const Fault& fault) { return is_fatal(fault, step.start); });
+        results.back().push_back(
+            {step.ideal_time + (fails ? 100ms : step.overrun), step.ideal_time, fails});
+      }
+    }
+    forecast.finish_round(results, ignore_progress);
+  }
+
+  EXPECT_GT(expected_time, 5h);
+  EXPECT_NEAR(forecast.compute_lost_time().estimate, convert_time(expected_time),
+              0.05 * convert_time(expected_time));
+  EXPECT_EQ(forecast.get_timeline().classes[1].restart_count, 0);
 }
 
 // As a transport with one path does beside a dead link, where the ideal time sees no outage.
