@@ -33,22 +33,24 @@ std::uint32_t compute_run_length(const TrafficPlan& plan, const TrafficPlan::Seg
                                     std::max<std::uint64_t>(load.connection_count, 1));
 }
 
-// An upper bound of the writes of one connection in one step.
+// An upper bound of the writes of one connection in the run.
 std::uint64_t bound_connection_write_count(const Scenario& scenario, const TrafficPlan& plan) {
   std::uint64_t max_write_count = 0;
   for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
     std::uint64_t write_count = 0;
     for (const TrafficPlan::Segment& segment : plan.get_segments(nic)) {
-      write_count += has_irregular_peers(plan.get_config(segment.traffic_block))
-                         ? segment.outgoing_end - segment.outgoing_begin
-                         : compute_run_length(plan, segment);
+      const std::uint64_t step_write_count =
+          has_irregular_peers(plan.get_config(segment.traffic_block))
+              ? segment.outgoing_end - segment.outgoing_begin
+              : compute_run_length(plan, segment);
+      write_count += step_write_count * plan.count_posting_steps(segment.traffic_block);
     }
     max_write_count = std::max(max_write_count, write_count);
   }
   return max_write_count;
 }
 
-// Of one step.
+// Of the run.
 std::uint64_t count_sampled_writes(const Scenario& scenario, const TrafficPlan& plan) {
   const WriteSampler sampler(scenario, plan);
   std::uint64_t write_count = 0;
@@ -57,10 +59,11 @@ std::uint64_t count_sampled_writes(const Scenario& scenario, const TrafficPlan& 
     record.source = nic;
     for (const TrafficPlan::Segment& segment : plan.get_segments(nic)) {
       const std::uint32_t run_length = compute_run_length(plan, segment);
+      const std::uint64_t step_count = plan.count_posting_steps(segment.traffic_block);
       for (std::uint32_t index = segment.outgoing_begin; index < segment.outgoing_end;
            index += run_length) {
         record.destination = plan.get_outgoing_write(0, nic, index).destination;
-        write_count += sampler.is_sampled(record) ? run_length : 0;
+        write_count += sampler.is_sampled(record) ? run_length * step_count : 0;
       }
     }
   }
@@ -70,13 +73,11 @@ std::uint64_t count_sampled_writes(const Scenario& scenario, const TrafficPlan& 
 }  // namespace
 
 double compute_row_share(const Scenario& scenario, const TrafficPlan& plan) {
-  const std::uint64_t step_count = scenario.job.step_count;
   if (scenario.output.write_share || compute_write_share(scenario, plan) == 1.0 ||
-      bound_connection_write_count(scenario, plan) * step_count <= kSmallConnectionWriteCount) {
+      bound_connection_write_count(scenario, plan) <= kSmallConnectionWriteCount) {
     return 1.0;
   }
-  const double row_count =
-      static_cast<double>(count_sampled_writes(scenario, plan)) * static_cast<double>(step_count);
+  const auto row_count = static_cast<double>(count_sampled_writes(scenario, plan));
   return row_count <= kDefaultMaxRowCount ? 1.0 : 0.5 * kDefaultMaxRowCount / row_count;
 }
 

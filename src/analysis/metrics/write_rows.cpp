@@ -21,7 +21,7 @@ double compute_write_share(const Scenario& scenario, const workload::TrafficPlan
   if (scenario.output.write_share) {
     return *scenario.output.write_share;
   }
-  const double write_count = static_cast<double>(plan.get_write_count()) * scenario.job.step_count;
+  const auto write_count = static_cast<double>(plan.compute_run_load().write_count);
   // Aiming at half the limit leaves room for the sampling error.
   return write_count <= kDefaultMaxRowCount ? 1.0 : 0.5 * kDefaultMaxRowCount / write_count;
 }

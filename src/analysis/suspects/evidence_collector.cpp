@@ -25,10 +25,11 @@ double estimate_complete_log_size(const Scenario& scenario, const workload::Traf
       scenario.fabric.nic_ports == NicPorts::kOnePlane
           ? 1
           : std::min(scenario.fabric.plane_count, transport::kMaxStripeSize);
+  const workload::TrafficLoad load = plan.compute_run_load();
   const double stripe_count =
-      std::max(plan.get_packet_count() / stripe_size, static_cast<double>(plan.get_write_count()));
-  return scenario.job.step_count * (stripe_count * (2 * sizeof(Departure) + sizeof(Receipt)) +
-                                    plan.get_packet_count() * sizeof(Receipt));
+      std::max(load.packet_count / stripe_size, static_cast<double>(load.write_count));
+  return stripe_count * (2 * sizeof(Departure) + sizeof(Receipt)) +
+         load.packet_count * sizeof(Receipt);
 }
 
 EvidenceCollector::EvidenceCollector(const metrics::LeafContext& context)
@@ -45,10 +46,11 @@ EvidenceCollector::EvidenceCollector(const metrics::LeafContext& context)
   const double period =
       1 +
       std::floor(estimate_complete_log_size(*context.scenario, *context.plan) / kPlannedLogSize);
-  const double share =
-      std::max(1.0 / context.topology->get_leaf_count(),
-               context.plan->compute_incoming_load(context.get_nics()).packet_count /
-                   std::max(context.plan->get_packet_count(), 1.0));
+  const double share = std::max(
+      1.0 / context.topology->get_leaf_count(),
+      context.plan->compute_run_load(context.get_nics(), workload::EdgeDirection::kIncoming)
+              .packet_count /
+          std::max(context.plan->compute_run_load().packet_count, 1.0));
   const auto threshold = static_cast<std::uint64_t>(PacketLog::kHashCount / period);
   evidence_.data_log = {threshold, static_cast<std::uint64_t>(share * kMaxDataLogSize), {}, {}};
   evidence_.control_log = {

@@ -234,9 +234,16 @@ double estimate_exposed_packet_count(const Model& model, std::uint32_t leaf) {
       std::min<double>(rates.weighted_step_sum / rates.weighted, model.scenario.job.step_count);
   const Picoseconds duration = compute_loss_duration(rates.weighted, rates.weighted_integral);
   const auto step_duration = std::chrono::duration_cast<Picoseconds>(duration / step_count);
+  const workload::TrafficPlan& plan = model.environment.plan;
+  const std::span<const NicId> nics = model.topology.get_leaf_nics(leaf);
+  const double run_packet_count =
+      plan.compute_run_load(nics, workload::EdgeDirection::kOutgoing).packet_count +
+      plan.compute_run_load(nics, workload::EdgeDirection::kIncoming).packet_count;
   // Each packet counts at its sender and at its receiver.
-  return compute_lasting_share(model, duration) * step_count *
-         estimate_packet_count(model, leaf, step_duration) / 2;
+  return compute_lasting_share(model, duration) *
+         std::min(step_count * estimate_packet_count(model, leaf, step_duration),
+                  run_packet_count) /
+         2;
 }
 
 double estimate_evidence_size(const Model& model, std::uint32_t leaf) {
@@ -303,11 +310,11 @@ double estimate_failover_size(const Model& model, std::uint32_t leaf) {
                    : 0.0);
 }
 
-// The output bins of one step in which `nic` places a packet.
-double estimate_bin_count(const Model& model, NicId nic) {
+// The output bins in which a NIC places a packet, if it receives `load` in `step_count` steps.
+double estimate_bin_count(const Model& model, const workload::TrafficLoad& load,
+                          std::uint32_t step_count) {
   const FabricConfig& config = model.scenario.fabric;
   const workload::TrafficPlan& plan = model.environment.plan;
-  const workload::TrafficLoad load = plan.compute_incoming_load({&nic, 1});
   const double port_count = config.nic_ports == NicPorts::kAllPlanes ? config.plane_count : 1;
   const double oversubscription =
       std::max(1.0, config.nics_per_leaf / config.get_uplink_capacity());
@@ -315,8 +322,13 @@ double estimate_bin_count(const Model& model, NicId nic) {
       load.packet_count * oversubscription / port_count * model.network.full_packet_duration;
   // A write that waits for another may have a bin of its own.
   const auto gap_count =
-      static_cast<double>(metrics::has_critical_path(plan) ? load.write_count : 1);
+      static_cast<double>(metrics::has_critical_path(plan) ? load.write_count : step_count);
   return std::min(load.packet_count, busy_time / model.scenario.output.bin + gap_count);
+}
+
+// Of one step.
+double estimate_bin_count(const Model& model, NicId nic) {
+  return estimate_bin_count(model, model.environment.plan.compute_incoming_load({&nic, 1}), 1);
 }
 
 double estimate_throughput_size(const Model& model, std::uint32_t leaf) {
@@ -343,11 +355,20 @@ WatchedPorts estimate_watched_ports(const Model& model, std::uint32_t leaf) {
   if (!scenario.output.watches_links()) {
     return {};
   }
+  const workload::TrafficPlan& plan = model.environment.plan;
   double bin_count = 0.0;
+  for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
+    std::uint32_t step_count = 0;
+    for (const workload::TrafficPlan::Segment& segment : plan.get_segments(nic)) {
+      step_count = std::max(step_count, plan.count_posting_steps(segment.traffic_block));
+    }
+    const workload::TrafficLoad load =
+        plan.compute_run_load({&nic, 1}, workload::EdgeDirection::kIncoming);
+    bin_count = std::max(bin_count, estimate_bin_count(model, load, step_count));
+  }
   double port_count = 0.0;
   for (std::uint32_t plane = 0; plane < scenario.fabric.plane_count; ++plane) {
     for (const NicId nic : model.topology.get_leaf_nics(leaf)) {
-      bin_count = std::max(bin_count, plane == 0 ? estimate_bin_count(model, nic) : 0.0);
       port_count += model.network.is_watched({fabric::Hop::kLeafToNic, plane, leaf, nic}) ? 1 : 0;
     }
     for (std::uint32_t spine = 0; spine < scenario.fabric.spine_count; ++spine) {
@@ -374,8 +395,7 @@ double estimate_port_series_size(const Model& model, std::uint32_t leaf) {
   // The vectors grow by doubling. Named ports all become rows, too.
   const double sample_size = 1.5 * sizeof(fabric::PortSample) +
                              (scenario.output.watched_targets.empty() ? 0 : kBytesPerWatchedBin);
-  return port_count *
-         (sizeof(fabric::PortSeries) + sample_size * bin_count * scenario.job.step_count);
+  return port_count * (sizeof(fabric::PortSeries) + sample_size * bin_count);
 }
 
 // A critical path has an entry for each block of a chain of `after` keys.

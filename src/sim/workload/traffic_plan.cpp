@@ -67,7 +67,11 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
          .has_edge_sizes = block.pattern == TrafficPattern::kList || block.has_graph()});
   }
   index_segments(scenario.fabric.get_nic_count());
-  packet_count_ = compute_total_load().packet_count;
+  for (const Segment& segment : segments_) {
+    const TrafficLoad load = compute_load(segment, EdgeDirection::kOutgoing);
+    blocks_[segment.traffic_block].load += load;
+    packet_count_ += load.packet_count;
+  }
   for (NicId nic = 0; nic < scenario.fabric.get_nic_count(); ++nic) {
     write_count_ += get_outgoing_count(nic);
   }
@@ -448,9 +452,20 @@ TrafficLoad TrafficPlan::compute_total_load() const {
 
 TrafficLoad TrafficPlan::compute_run_load() const {
   TrafficLoad total;
-  for (const Segment& segment : segments_) {
-    total += compute_load(segment, EdgeDirection::kOutgoing)
-                 .repeat_writes(count_posting_steps(segment.traffic_block));
+  for (std::uint32_t index = 0; index < blocks_.size(); ++index) {
+    total += blocks_[index].load.repeat_writes(count_posting_steps(index));
+  }
+  return total;
+}
+
+TrafficLoad TrafficPlan::compute_run_load(std::span<const NicId> nics,
+                                          EdgeDirection direction) const {
+  TrafficLoad total;
+  for (const NicId nic : nics) {
+    for (const Segment& segment : get_segments(nic)) {
+      total += compute_load(segment, direction)
+                   .repeat_writes(count_posting_steps(segment.traffic_block));
+    }
   }
   return total;
 }

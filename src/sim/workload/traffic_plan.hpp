@@ -186,11 +186,14 @@ class TrafficPlan {
   [[nodiscard]] TrafficLoad compute_total_load() const;
   // Of all steps, without the blocks that they omit. The connections are counted once.
   [[nodiscard]] TrafficLoad compute_run_load() const;
+  [[nodiscard]] TrafficLoad compute_run_load(std::span<const NicId> nics,
+                                             EdgeDirection direction) const;
 
  private:
   struct Block {
     PeerLayout layout;
     WriteSizes sizes;
+    TrafficLoad load{};  // Of a step that posts the block.
     std::uint64_t jitter_seed;
     std::uint64_t compute_seed;
     std::uint32_t writes_per_edge;  // 0 for a collective, where it depends on the group.

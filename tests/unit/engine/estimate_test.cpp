@@ -155,6 +155,20 @@ TEST(EstimateTest, ShortWritesOfConsecutiveBlocksDoNotAddUp) {
   }
 }
 
+TEST(EstimateTest, PeriodicBlockCountsOnlyInTheStepsThatPostIt) {
+  const auto estimate_size = [](const std::string& tables, int step_count) {
+    const Model model(parse_scenario(
+        "fabric = { hosts = 16 }\ntraffic = [{ pattern = 'ring', size = '4MiB', every = 1000 }]\n" +
+        tables + "\njob = { steps = " + std::to_string(step_count) + " }"));
+    return static_cast<double>(estimate_leaf_memory_size(model, /*leaf=*/0));
+  };
+  for (const char* tables :
+       {"output = { bin = '1us', watch_links = [{ target = 'plane', plane = 0 }] }",
+        "fault = [{ target = 'plane', kind = 'drop', probability = 0.001, count = 8 }]"}) {
+    EXPECT_LT(estimate_size(tables, 1000), 1.01 * estimate_size(tables, 1)) << tables;
+  }
+}
+
 TEST(MemoryGuardTest, EndsARunOnlyAtTheReserveAndChecksMoreOftenNearIt) {
   EXPECT_LT(check_memory_reserve(20 << 20), check_memory_reserve(200 << 20));
   EXPECT_LE(check_memory_reserve(std::uint64_t{1} << 40), std::chrono::seconds{1});
