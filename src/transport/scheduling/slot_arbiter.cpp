@@ -152,8 +152,8 @@ void SlotArbiter::expire_requests(Picoseconds now) {
   std::erase_if(requests_, [&](const Request& request) {
     const SlotFields& fields = request.fields;
     return convert_to_float(now - std::max(request.request_time, request.slot_time)) >
-           compute_slot_timeout(
-               fields.rtt, static_cast<float>(fields.lookahead.round_count + 1) * fields.duration);
+           compute_slot_timeout(fields.rtt, fields.duration, fields.round,
+                                fields.lookahead.round_count + 1);
   });
 }
 

@@ -5,9 +5,13 @@
 // What RoundQueue and SlotArbiter share.
 namespace spray::transport {
 
-// How long a round of `duration` may take with its wait. All three are in picoseconds. A member
-// that is late by less than this delays the exchange no more than it must.
-inline float compute_slot_timeout(float rtt, float duration) { return 32 * rtt + 4 * duration; }
+// How long `round_count` rounds of `duration` may take with their wait, from `round` on. Times are
+// in picoseconds. A member that is late by less than this delays the exchange no more than it must.
+// One failure can halve a member's rate, which makes it one `duration` later in each round.
+inline float compute_slot_timeout(float rtt, float duration, std::uint32_t round,
+                                  std::uint32_t round_count = 1) {
+  return 32 * rtt + (4 * static_cast<float>(round_count) + static_cast<float>(round)) * duration;
+}
 
 // A lost request or reply would stall every member until its repeat, so each takes two of `planes`.
 inline void queue_slot_packet(NicContext& nic, PlaneMask planes, NicId peer, std::uint8_t flags,

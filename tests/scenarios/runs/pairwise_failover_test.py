@@ -1,0 +1,18 @@
+"""A pairwise exchange beside one failure."""
+
+from cli_testing import CliTestCase
+
+
+class SlowPairwiseFailoverTest(CliTestCase):
+    def assert_slowdown_below(self, max_slowdown: float, scenario: str) -> None:
+        self.write_file("job.toml", scenario)
+        self.compute_digest("job.toml")
+        self.assertLess(self.read_summary("last")["steps"][-1]["slowdown"], max_slowdown)
+
+    def test_lag_of_a_member_with_a_dead_link_does_not_end_the_order(self) -> None:
+        scenario = """
+fabric = { hosts = 64, nics_per_host = 1, planes = 4 }
+traffic = [{ pattern = "all-to-all", size = "4MB", window = 2 }]
+fault = [{ target = "nic-link", plane = 0, nic = 3, kind = "down", at = "100us" }]
+"""
+        self.assert_slowdown_below(1.02, scenario)
