@@ -13,13 +13,22 @@ inline float compute_slot_timeout(float rtt, float duration, std::uint32_t round
   return 32 * rtt + (4 * static_cast<float>(round_count) + static_cast<float>(round)) * duration;
 }
 
-// A lost request or reply would stall every member until its repeat, so each takes two of `planes`.
+// A lost request or reply would stall every member until its repeat, so each takes two of `planes`,
+// or two spines of the only one.
 inline void queue_slot_packet(NicContext& nic, PlaneMask planes, NicId peer, std::uint8_t flags,
                               const SlotFields& fields) {
-  PacketHeader& header = nic.queue_control_packet(
-      PacketKind::kDemand, peer, nic.ports.take_in_rotation(planes, 2), nic.draw_label());
-  header.flags = HeaderFlags::kIsSlot | flags;
-  header.slot = fields;
+  const auto queue_packet = [&](std::uint32_t label) {
+    PacketHeader& header = nic.queue_control_packet(PacketKind::kDemand, peer,
+                                                    nic.ports.take_in_rotation(planes, 2), label);
+    header.flags = HeaderFlags::kIsSlot | flags;
+    header.slot = fields;
+  };
+  const std::uint32_t label = nic.draw_label();
+  queue_packet(label);
+  if (const std::uint32_t label_count = nic.profile->label_count;
+      std::has_single_bit(planes) && label_count > 1) {
+    queue_packet((label + 1 + nic.draw_below(label_count - 1)) % label_count);
+  }
 }
 
 }  // namespace spray::transport

@@ -16,3 +16,11 @@ traffic = [{ pattern = "all-to-all", size = "4MB", window = 2 }]
 fault = [{ target = "nic-link", plane = 0, nic = 3, kind = "down", at = "100us" }]
 """
         self.assert_slowdown_below(1.02, scenario)
+
+    def test_slot_packets_of_one_port_bypass_a_dead_spine(self) -> None:
+        scenario = """
+fabric = { hosts = 32, nics_per_host = 1, planes = 1, nics_per_leaf = 16 }
+traffic = [{ pattern = "all-to-all", size = "400kB", window = 4 }]
+fault = [{ target = "spine", plane = 0, spine = 3, kind = "down", at = "100us" }]
+"""
+        self.assert_slowdown_below(1.12, scenario)
