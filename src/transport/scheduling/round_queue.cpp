@@ -63,8 +63,9 @@ void RoundQueue::handle_slot(NicContext& nic, PlaneMask planes, const PacketHead
     unanswered_peer_ = kNoIndex;
   }
   if (is_requested(reply)) {
-    Picoseconds& slot_time = open_round(slot.round).slot_time;
-    slot_time = std::min(slot_time, Picoseconds{slot.time_ps});
+    Round& entry = open_round(slot.round);
+    entry.slot_time = std::min(entry.slot_time, Picoseconds{slot.time_ps});
+    entry.retired_planes = slot.retired_planes;
   }
   // The receiver's destination in round k is this NIC's destination k rounds after the receiver. A
   // request at the post of that round would add a round trip to the application's window.
@@ -114,6 +115,7 @@ void RoundQueue::request_slot(NicContext& nic, PlaneMask planes, std::uint32_t r
   Round& entry = open_round(round);
   entry.peer = peer;
   entry.slot_time = kNever;
+  entry.retired_planes = 0;
   send_request(nic, planes, round, peer, duration_, now);
 }
 
@@ -125,7 +127,7 @@ void RoundQueue::send_request(NicContext& nic, PlaneMask planes, std::uint32_t r
                      .duration = duration,
                      .rtt = rtt_,
                      .lookahead = lookahead_,
-                     .padding = 0});
+                     .retired_planes = 0});
 }
 
 }  // namespace spray::transport

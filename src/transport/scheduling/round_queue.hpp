@@ -37,6 +37,10 @@ class RoundQueue {
   [[nodiscard]] std::uint32_t get_first() const {
     return rounds_.is_empty() ? kNoIndex : rounds_[0].connection_index;
   }
+  // The planes on which the peer of the first round does not receive. Requires such a round.
+  [[nodiscard]] PlaneMask get_retired_planes() const {
+    return static_cast<PlaneMask>(rounds_[0].retired_planes);
+  }
   // The time until which the ordered write on connection `connection_index` waits, unless a slot
   // arrives or another round finishes. Repeats an overdue request.
   [[nodiscard, gnu::noinline]] Picoseconds poll_send_time(NicContext& nic, PlaneMask planes,
@@ -64,6 +68,7 @@ class RoundQueue {
     Picoseconds slot_time = kNever;
     NicId peer = kNoIndex;                      // That has its request; perhaps a prediction.
     std::uint32_t connection_index = kNoIndex;  // Until it is posted.
+    std::uint64_t retired_planes = 0;  // A PlaneMask, from the reply.
   };
 
   // Requires `round` >= `first_round_`.

@@ -132,6 +132,7 @@ void SlotArbiter::send_reply(NicContext& nic, PlaneMask planes, const Request& r
   SlotFields reply = request.fields;
   reply.time_ps += (slot_time - request.request_time).count();
   reply.lookahead = lookahead_;
+  reply.retired_planes = nic.location.plane_mask & ~planes;
   queue_slot_packet(nic, planes, request.source, HeaderFlags::kIsDemandReply, reply);
 }
 

@@ -24,3 +24,12 @@ traffic = [{ pattern = "all-to-all", size = "400kB", window = 4 }]
 fault = [{ target = "spine", plane = 0, spine = 3, kind = "down", at = "100us" }]
 """
         self.assert_slowdown_below(1.12, scenario)
+
+    def test_new_connections_avoid_a_dead_leaf(self) -> None:
+        scenario = """
+fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 16 }
+traffic = [{ pattern = "all-to-all", size = "1MB", window = 3 }]
+fault = [{ target = "leaf", plane = 0, leaf = 0, kind = "down", at = "100us" }]
+"""
+        self.assert_slowdown_below(1.1, scenario)
+        self.assertLess(self.read_summary("last")["packets"]["dropped_by_faults"], 2000)
