@@ -125,6 +125,14 @@ fault = [{ target = "leaf", plane = 3, leaf = 0, kind = "down", at = "100us", du
 
 
 class SlowFailoverTest(FailoverTestCase):
+    def test_last_turns_keep_a_receiver_with_a_dead_link_busy(self) -> None:
+        scenario = """
+fabric = { hosts = 256, nics_per_host = 1 }
+traffic = [{ pattern = "all-to-all", size = "1MB" }]
+fault = [{ target = "nic-link", plane = 0, nic = 0, kind = "down", at = "200us" }]
+"""
+        self.assert_promise_holds(scenario, 1)
+
     def test_acks_bypass_a_port_that_cannot_receive(self) -> None:
         self.assert_promise_holds(PORT_THAT_CANNOT_RECEIVE, *range(1, 9))
 
