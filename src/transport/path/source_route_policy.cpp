@@ -59,6 +59,19 @@ bool is_idling_cheap(const Profile& profile, const PathHealth& health,
                                        2 * profile.byte_rate * convert_to_float(profile.round_trip);
 }
 
+// Whether a plane other than `planes` has a route to the peer that is not retired.
+bool has_other_route(const NicContext& nic, const PathHealth& health, const PeerPaths& paths,
+                     PlaneMask planes) {
+  const PlaneMask other_planes =
+      PathHealth::get_usable_planes(paths, health.get_usable_planes(nic)) & ~planes;
+  for (std::uint32_t spine = 0; other_planes != 0 && spine < nic.profile->label_count; ++spine) {
+    if ((other_planes & ~health.find_retired_routes(nic, paths, spine)) != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 SpineSequence SourceRoutePolicy::plan_write(const Profile& profile, const WriteRequest& request,
@@ -149,8 +162,12 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
       request.lost_spine != kNoIndex ||
       (profile.paces_uplinks ? !request.is_congested : is_loss_small && profile.port_count > 1);
   const Route detour = select_detour(nic, health, paths, ready_planes, is_free);
-  // Idling is safe only if a later slot has a usable spine.
-  return detour.label != kNoIndex ? detour : Route{ready_planes, nic.draw_label()};
+  // Idling is safe only if a later slot, or another plane, has a usable spine.
+  if (detour.label != kNoIndex) {
+    return detour;
+  }
+  return has_other_route(nic, health, paths, ready_planes) ? Route{0, scheduled_spine, ready_planes}
+                                              : Route{ready_planes, nic.draw_label()};
 }
 
 Route SourceRoutePolicy::select_detour(NicContext& nic, const PathHealth& health,

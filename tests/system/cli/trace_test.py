@@ -56,8 +56,9 @@ class TraceTest(TraceTestCase):
         repeats = [packet for packet in data if packet["name"].startswith("repeat")]
         self.assertEqual(len(data) - len(repeats), 256)
         self.assertEqual(len(repeats), counts["retransmitted"])
+        parity = [packet for packet in packets if packet["name"].startswith("parity")]
         self.assertEqual(
-            sum(packet["args"]["fate"] == "lost" for packet in data), counts["dropped"]
+            sum(packet["args"]["fate"] == "lost" for packet in data + parity), counts["dropped"]
         )
         self.assertGreater(counts["dropped"], 0)
         counters = {event["name"] for event in events if event["ph"] == "C"}

@@ -1,0 +1,19 @@
+"""Faults that the NICs can know before they send: drains, and failures between two steps."""
+
+from cli_testing import CliTestCase
+
+
+class LosslessTestCase(CliTestCase):
+    def assert_no_data_is_lost(self, scenario: str) -> None:
+        self.write_file("job.toml", scenario)
+        self.compute_digest("job.toml")
+        self.assertEqual(self.read_summary("last")["packets"]["dropped_by_faults"], 0)
+
+
+class KnownFaultTest(LosslessTestCase):
+    def test_drain_of_all_uplinks_in_a_plane(self) -> None:
+        self.assert_no_data_is_lost("""
+fabric = { hosts = 8, nics_per_leaf = 8 }
+traffic = [{ pattern = "all-to-all", size = ["1MB", "4MB"] }]
+fault = [{ target = "transceiver", index = 0, plane = 0, leaf = 0, kind = "drain", at = "60us", notice = "1s" }]
+""")
