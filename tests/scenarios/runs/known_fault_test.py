@@ -17,3 +17,11 @@ fabric = { hosts = 8, nics_per_leaf = 8 }
 traffic = [{ pattern = "all-to-all", size = ["1MB", "4MB"] }]
 fault = [{ target = "transceiver", index = 0, plane = 0, leaf = 0, kind = "drain", at = "60us", notice = "1s" }]
 """)
+
+    def test_scan_of_a_nic_whose_peers_are_on_its_leaf(self) -> None:
+        self.assert_no_data_is_lost("""
+fabric = { hosts = 16 }
+job = { steps = 4 }
+traffic = [{ pattern = "ring", size = "2MB" }]
+fault = [{ target = "plane", plane = 0, kind = "down", at = "750ms", silent = true }]
+""")
