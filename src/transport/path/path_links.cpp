@@ -26,6 +26,24 @@ NicId find_local_arbiter(const NicContext& nic, Component link) {
                                    link.get_spine());
 }
 
+// An arbiter that posts nothing cannot predict a step. The requests to each NIC's successor reach
+// all of the leaf, and those to the NIC at twice its port do so in a logarithmic number of hops.
+void request_scans(NicContext& nic, PlaneMask planes) {
+  const std::span<const NicId> neighbors = nic.profile->topology->get_leaf_nics(nic.location.leaf);
+  auto next_plane = static_cast<std::uint8_t>(nic.location.port % nic.profile->plane_count);
+  for (std::size_t index : {nic.location.port + 1U, 2U * nic.location.port + 2}) {
+    while ((nic.profile->get_location(neighbors[index % neighbors.size()]).plane_mask & planes) ==
+           0) {
+      ++index;
+    }
+    if (const NicId neighbor = neighbors[index % neighbors.size()]; neighbor != nic.id) {
+      nic.queue_control_packet(PacketKind::kLossReport, neighbor,
+                               PortPacer::take_in_rotation(planes, 2, next_plane), 0)
+          .flags = HeaderFlags::kIsScanRequest;
+    }
+  }
+}
+
 }  // namespace
 
 void PathHealth::update_peer_links(NicContext& nic, PeerPaths& paths, const PacketHeader& ack,
@@ -152,7 +170,12 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
     ++nic.counters.rejected_packets;
     return;
   }
-  if (!is_list) {
+  if (header.kind == PacketKind::kLossReport && (header.flags & HeaderFlags::kIsScanRequest) != 0) {
+    // A NIC that posts has scans of its own.
+    if (scan_time_ == kNever && now >= scan_end_time_ + profile.hold_down_time / 2) {
+      scan_links(nic, now);
+    }
+  } else if (!is_list) {
     const Component link =
         Component::make_link(nic.location.leaf, header.link.spine, header.link.plane);
     header.kind == PacketKind::kLinkNotice ? handle_notice(nic, link, header.flags, now)
@@ -266,10 +289,6 @@ bool PathHealth::probe_local_link(NicContext& nic, const Entry& entry, Picosecon
 // none. The timers of all that it has retired or penalized run too.
 void PathHealth::scan_links(NicContext& nic, Picoseconds now) {
   const Profile& profile = *nic.profile;
-  scan_time_ = kNever;
-  if (nic.counters.data_packets < next_scan_packet_count_) {
-    return;
-  }
   std::uint64_t probe_count = 0;
   const auto scan_component = [&](Component component) {
     if (table_.get_health(component).is_healthy()) {
@@ -278,9 +297,10 @@ void PathHealth::scan_links(NicContext& nic, Picoseconds now) {
     ++probe_count;
   };
   const std::uint32_t leaf = nic.location.leaf;
+  const bool has_links = profile.paths.retires_links && profile.topology->get_leaf_count() > 1;
   visit_planes(get_usable_planes(nic), [&](std::uint32_t plane) {
     const std::uint64_t earlier_count = probe_count;
-    if (profile.paths.retires_links && profile.topology->get_leaf_count() > 1) {
+    if (has_links) {
       LinkArbiter::visit_spines(nic, plane, [&](std::uint32_t spine) {
         if ((drains_.find_routes(profile, leaf, leaf, spine) >> plane & 1) == 0) {
           scan_component(Component::make_link(leaf, spine, plane));
@@ -292,6 +312,9 @@ void PathHealth::scan_links(NicContext& nic, Picoseconds now) {
       scan_component(Component::make_port(nic.id, plane));
     }
   });
+  if (has_links) {
+    request_scans(nic, get_usable_planes(nic));
+  }
   next_scan_packet_count_ = nic.counters.data_packets + kPacketsPerScanProbe * probe_count;
   scan_end_time_ = now + kScanRttCount * profile.round_trip;
   active_end_time_ = std::max(active_end_time_, scan_end_time_);

@@ -89,7 +89,10 @@ bool PathHealth::start_due_test(NicContext& nic, Entry& entry, Picoseconds now) 
 
 void PathHealth::run_deadlines(NicContext& nic, Picoseconds now) {
   if (scan_time_ <= now) {
-    scan_links(nic, now);
+    scan_time_ = kNever;
+    if (nic.counters.data_packets >= next_scan_packet_count_) {
+      scan_links(nic, now);
+    }
   }
   if (wake_time_ <= now) {
     update_drains(nic, now);

@@ -167,7 +167,7 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
     return detour;
   }
   return has_other_route(nic, health, paths, ready_planes) ? Route{0, scheduled_spine, ready_planes}
-                                              : Route{ready_planes, nic.draw_label()};
+                                                           : Route{ready_planes, nic.draw_label()};
 }
 
 Route SourceRoutePolicy::select_detour(NicContext& nic, const PathHealth& health,

@@ -100,7 +100,8 @@ Picoseconds RoundQueue::poll_send_time(NicContext& nic, PlaneMask planes,
 }
 
 Picoseconds RoundQueue::get_deadline() const {
-  return first_round_time_ + convert_to_duration(compute_slot_timeout(rtt_, duration_, first_round_));
+  return first_round_time_ +
+         convert_to_duration(compute_slot_timeout(rtt_, duration_, first_round_));
 }
 
 RoundQueue::Round& RoundQueue::open_round(std::uint32_t round) {

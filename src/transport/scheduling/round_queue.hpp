@@ -68,7 +68,7 @@ class RoundQueue {
     Picoseconds slot_time = kNever;
     NicId peer = kNoIndex;                      // That has its request; perhaps a prediction.
     std::uint32_t connection_index = kNoIndex;  // Until it is posted.
-    std::uint64_t retired_planes = 0;  // A PlaneMask, from the reply.
+    std::uint64_t retired_planes = 0;           // A PlaneMask, from the reply.
   };
 
   // Requires `round` >= `first_round_`.

@@ -25,3 +25,11 @@ job = { steps = 4 }
 traffic = [{ pattern = "ring", size = "2MB" }]
 fault = [{ target = "plane", plane = 0, kind = "down", at = "750ms", silent = true }]
 """)
+
+    def test_scan_of_links_whose_arbiters_post_nothing(self) -> None:
+        self.assert_no_data_is_lost("""
+fabric = { hosts = 16 }
+job = { steps = 4 }
+traffic = [{ pattern = "ring", size = "4MB", hosts = "0-0,4-4,8-8,12-12", placement = "strided" }]
+fault = [{ target = "fabric-link", count = 40, kind = "down", at = "750ms" }]
+""")

@@ -26,7 +26,9 @@ void expect_idle_endpoint(nic::ClockedEndpoint<transport::Endpoint> endpoint, Ni
   const Picoseconds deadline = endpoint.get_next_deadline();
   for (transport::Stripe stripe{}; endpoint.poll_stripe(deadline, stripe);) {
     // A report to the leaf's arbiter has no timer, and leaves with any other event.
-    if (stripe.header.kind != transport::PacketKind::kDemand) {
+    if (stripe.header.kind == transport::PacketKind::kLossReport) {
+      EXPECT_EQ(stripe.header.flags, transport::HeaderFlags::kIsScanRequest) << "idle NIC " << id;
+    } else if (stripe.header.kind != transport::PacketKind::kDemand) {
       EXPECT_EQ(stripe.header.kind, transport::PacketKind::kProbe) << "idle NIC " << id;
     }
   }
