@@ -230,7 +230,7 @@ class ImportCommand : public Command {
                                input_path_.string()),
           aicb_options_);
       description_ = result.description;
-      return {std::move(result.graph), {}, {}};
+      return {std::move(result.graph), std::move(result.warnings), {}};
     }
     const bool maps_nodes = !node_map_path_.empty();
     if (format_ == "chakra") {

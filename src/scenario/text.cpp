@@ -2,16 +2,12 @@
 
 #include <fmt/format.h>
 #include <iconv.h>
-#include <zlib.h>
 
 #include <algorithm>
-#include <array>
-#include <cerrno>
-#include <memory>
 #include <numeric>
-#include <system_error>
 
 #include "base/error.hpp"
+#include "scenario/input_file.hpp"
 
 namespace spray {
 namespace {
@@ -65,40 +61,6 @@ std::size_t compute_edit_distance(std::string_view left, std::string_view right)
 }
 
 }  // namespace
-
-// Reads in blocks, because neither a pipe nor a compressed file has a size.
-std::string read_input_file(const std::filesystem::path& path, std::size_t max_size) {
-  constexpr unsigned kBlockSize = 1 << 16;
-  const std::string size_error = fmt::format("file is above the limit of {} MiB", max_size >> 20);
-  std::string bytes;
-  if (std::error_code error; std::filesystem::is_regular_file(path, error)) {
-    const std::size_t size = std::filesystem::file_size(path, error);
-    if (size > max_size) {
-      throw_file_error(path, size_error);
-    }
-    bytes.reserve(size);
-  }
-  const std::unique_ptr<gzFile_s, decltype(&gzclose)> file(gzopen(path.c_str(), "rbe"), gzclose);
-  std::array<char, kBlockSize> block{};
-  int status = Z_ERRNO;
-  while (file) {
-    const int size = gzread(file.get(), block.data(), kBlockSize);
-    gzerror(file.get(), &status);
-    if (size <= 0) {
-      break;
-    }
-    bytes.append(block.data(), size);
-    if (bytes.size() > max_size) {
-      throw_file_error(path, size_error);
-    }
-  }
-  if (status != Z_OK) {
-    throw_file_error(path, status == Z_ERRNO
-                               ? "cannot read file: " + std::generic_category().message(errno)
-                               : "the gzip data is truncated or corrupt");
-  }
-  return bytes;
-}
 
 std::string read_text_file(const std::filesystem::path& path, std::size_t max_size) {
   std::string text = read_input_file(path, max_size);

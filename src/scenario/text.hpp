@@ -9,10 +9,6 @@
 
 namespace spray {
 
-// Returns the file's bytes, decompressed if it is a gzip file. Throws InputError if it is
-// unreadable or has more than `max_size` bytes.
-std::string read_input_file(const std::filesystem::path& path, std::size_t max_size);
-
 // Returns the file's text as UTF-8, with no byte-order mark and with "\n" as the line ending.
 // Throws InputError if the file is unreadable, is not text, or has more than `max_size` bytes.
 std::string read_text_file(const std::filesystem::path& path, std::size_t max_size);

@@ -209,7 +209,8 @@ class GraphPropagator {
       if (const graph::Operation& operation = *program.get_node(node).operation;
           !operation.is_communication() && operation.stream != 0) {
         stream_nodes_.emplace_back(get_start({rank, iteration, node}),
-                                   layout_->compute_duration(rank, operation), operation.stream);
+                                   layout_->compute_duration(rank, operation),
+                                   program.find_stream_index(operation.stream));
       }
     }
     std::ranges::sort(stream_nodes_);

@@ -79,12 +79,19 @@ class StageProgram {
     if (phase.operation == Operation::kNone || phase.size == 0) {
       return;
     }
-    if (compute_group_layout(*workload_, phase.parallelism).size > 1) {
+    const bool has_peers = compute_group_layout(*workload_, phase.parallelism).size > 1;
+    if (has_peers) {
       add_communication({NodeKind::kCollective, phase.parallelism, false},
                         {.size = phase.size, .kind = get_collective_kind(phase.operation)},
                         is_blocking);
     }
-    add_time(is_blocking ? layer.update_time : Picoseconds{0});
+    if (is_blocking) {
+      add_time(layer.update_time);
+    } else if (layer.update_time.count() != 0) {
+      end_computation();
+      add_node({.duration = layer.update_time, .collective = {}},
+               has_peers ? std::optional(nodes_.get_node_count() - 1) : std::nullopt);
+    }
   }
 
   void add_time(Picoseconds time) {
@@ -240,12 +247,14 @@ ImportResult convert_workload(Workload workload, const ImportOptions& options) {
     throw InputError(fmt::format("--rows selects nothing: {} has layer rows 1-{}", workload.path,
                                  layers.size()));
   }
-  return {build_graph(workload, PipelineSchedule(workload, begin, end)),
+  const PipelineSchedule schedule(workload, begin, end);
+  return {build_graph(workload, schedule),
           fmt::format("One training iteration, imported from rows {}-{} of an AICB workload.\n"
                       "Parallelism: tensor {}, data {}, expert {}, pipeline {}.",
                       begin + 1, end, workload.tensor_degree,
                       compute_group_layout(workload, Parallelism::kData).size,
-                      workload.expert_degree, workload.pipeline_degree)};
+                      workload.expert_degree, workload.pipeline_degree),
+          schedule.list_warnings()};
 }
 
 }  // namespace spray::aicb

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "scenario/aicb/workload_file.hpp"
 #include "scenario/graph/graph.hpp"
@@ -18,6 +19,7 @@ struct ImportOptions {
 struct ImportResult {
   graph::Graph graph;       // GPU r is rank r.
   std::string description;  // The rows and the degrees, for people.
+  std::vector<std::string> warnings;
 };
 
 // Converts one training iteration of `workload` to a validated graph. Throws InputError.

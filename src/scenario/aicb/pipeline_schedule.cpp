@@ -4,17 +4,10 @@
 
 #include <algorithm>
 
+#include "scenario/aicb/pipeline_rows.hpp"
 #include "scenario/limits.hpp"
 
 namespace spray::aicb {
-namespace {
-
-// AICB writes 0 or 1 ns for a phase that does not exist.
-bool is_empty(const Phase& phase) {
-  return phase.operation == Operation::kNone && phase.compute_time <= std::chrono::nanoseconds{1};
-}
-
-}  // namespace
 
 PipelineSchedule::PipelineSchedule(const Workload& workload, std::size_t begin, std::size_t end)
     : workload_(&workload),
@@ -32,18 +25,19 @@ PipelineSchedule::PipelineSchedule(const Workload& workload, std::size_t begin, 
         workload.header_line_number,
         fmt::format("vpp x ga is {}, above the limit of {}", chunk_count, kMaxRepeatCount));
   }
-  // The file marks neither microbatches nor virtual stages. The rows that synchronize gradients
-  // come first and have no forward phase; the optimizer's come last and have no backward phase.
-  const std::vector<Layer>& layers = workload.layers;
-  body_begin_ = 0;
-  while (body_end_ - body_begin_ > chunk_count && is_empty(layers[body_begin_].forward)) {
-    ++body_begin_;
-  }
-  while (body_end_ - body_begin_ > chunk_count && is_empty(layers[body_end_ - 1].input_gradient) &&
-         is_empty(layers[body_end_ - 1].weight_gradient)) {
-    --body_end_;
-  }
+  const std::span<const Layer> body = find_pipeline_rows(workload.layers, chunk_count);
+  body_begin_ = body.data() - workload.layers.data();
+  body_end_ = body_begin_ + body.size();
   order_chunks();
+}
+
+std::vector<std::string> PipelineSchedule::list_warnings() const {
+  if ((body_end_ - body_begin_) % workload_->microbatch_count == 0) {
+    return {};
+  }
+  return {fmt::format(
+      "the pipeline has rows {}-{}, which do not divide into ga = {} equal microbatches",
+      body_begin_ + 1, body_end_, workload_->microbatch_count)};
 }
 
 // A batch of as many microbatches as there are stages passes each virtual stage before the next

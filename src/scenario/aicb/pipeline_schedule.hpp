@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "scenario/aicb/workload_file.hpp"
@@ -25,6 +26,7 @@ class PipelineSchedule {
   PipelineSchedule(const Workload& workload, std::size_t begin, std::size_t end);
 
   [[nodiscard]] std::vector<PipelineTask> list_tasks(std::uint32_t stage) const;
+  [[nodiscard]] std::vector<std::string> list_warnings() const;
 
  private:
   // Those of the rows [`first`, `last`) that are selected.

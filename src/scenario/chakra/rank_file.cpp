@@ -7,12 +7,14 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <cmath>
 #include <map>
 #include <unordered_map>
 
 #include "base/error.hpp"
 #include "base/fabric_config.hpp"
 #include "scenario/graph/validation.hpp"
+#include "scenario/input_file.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
@@ -137,6 +139,9 @@ class RankParser {
     if (!indexes_.try_emplace(node.id(), file_.nodes.size()).second) {
       throw_node_error(node.id(), "an earlier node has the same id");
     }
+    if (node.type() > static_cast<std::uint32_t>(NodeType::kDataOperation)) {
+      throw_node_error(node.id(), fmt::format("its type is {}; expected 0 to 9", node.type()));
+    }
     FileNode& result = file_.nodes.emplace_back();
     result.id = node.id();
     result.type = static_cast<NodeType>(node.type());
@@ -149,14 +154,15 @@ class RankParser {
       } else if (const auto& flags = attribute.as_flags().values();
                  name == "involved_dim" && std::ranges::count(flags, false) != 0) {
         result.involved_dimensions.assign(flags.begin(), flags.end());
-      } else if (name == "pg_name") {
+      } else if (name == "pg_name" || (name == "comm_group" && result.group_name.empty())) {
+        // STAGE's earlier versions write the second name.
         result.group_name = attribute.has_as_text()
                                 ? attribute.as_text()
-                                : fmt::format("{:.0f}", get_number(attribute).value_or(0));
+                                : fmt::format("{:.20g}", get_number(attribute).value_or(NAN));
       }
       for (const auto& [key, member] : kNumericAttributes) {
         if (name == key) {
-          result.*member = get_number(attribute);
+          result.*member = get_number(attribute).value_or(NAN);
         }
       }
     }

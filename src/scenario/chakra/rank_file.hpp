@@ -10,10 +10,21 @@
 
 namespace spray::chakra {
 
-enum class NodeType : std::uint32_t { kSend = 5, kReceive, kCollective };
+enum class NodeType : std::uint32_t {
+  kInvalid,
+  kMetadata,
+  kLoad,
+  kStore,
+  kCompute,
+  kSend,
+  kReceive,
+  kCollective,
+  kStorage,
+  kDataOperation
+};
 
 // What spray uses of a node. An attribute of any numeric type is converted; integers are exact up
-// to 2^64.
+// to 2^64. One of another type is NaN.
 struct FileNode {
   std::uint64_t id = 0;
   NodeType type{};

@@ -78,6 +78,11 @@ class TraceReader {
           "each comm_size is taken as bytes; STAGE writes element counts, which need "
           "--bytes-per-element");
     }
+    if (instant_memory_node_count_ != 0) {
+      trace_.warnings.push_back(
+          fmt::format("{} memory, storage or data nodes have no duration, and take no time",
+                      instant_memory_node_count_));
+    }
     const auto is_subgroup = [&](const auto& group) {
       return !group.second.ranks.empty() && group.second.ranks.size() < get_file_count();
     };
@@ -195,8 +200,9 @@ class TraceReader {
     if (!value) {
       throw_error(fmt::format("it has no numeric {}", name));
     }
-    if (!(*value >= 0 && *value <= max)) {
-      throw_error(fmt::format("{} is {:.0f}; expected 0 to {}", name, *value, max));
+    if (!(*value >= 0 && *value <= max && *value == std::floor(*value))) {
+      throw_error(
+          fmt::format("{} is {:.20g}; expected an integer from 0 to {}", name, *value, max));
     }
     return static_cast<std::uint64_t>(*value);
   }
@@ -215,10 +221,21 @@ class TraceReader {
     if (!is_launcher && (node_->type == NodeType::kSend || node_->type == NodeType::kReceive)) {
       return convert_message();
     }
+    if (node_->type == NodeType::kInvalid && node_->size) {
+      throw_error("it has a comm_size, but no type");
+    }
+    if (node_->type == NodeType::kLoad || node_->type == NodeType::kStore ||
+        node_->type == NodeType::kStorage || node_->type == NodeType::kDataOperation) {
+      instant_memory_node_count_ += node_->duration_us == 0 ? 1 : 0;
+    }
     return convert_computation();
   }
 
   TraceNode convert_computation() {
+    if (const long double count = node_->operation_count.value_or(0);
+        node_->duration_us == 0 && !(count >= 0)) {
+      throw_error(fmt::format("num_ops is {:g}; expected 0 or more", count));
+    }
     std::chrono::duration<long double> time =
         std::chrono::duration<long double, std::micro>(node_->duration_us);
     if (node_->duration_us == 0 && node_->operation_count.value_or(0) > 0) {
@@ -322,6 +339,17 @@ class TraceReader {
                      .tag = read_integer("comm_tag", node_->tag.value_or(0), trace::kAnyTag - 1),
                      .peer = is_send ? find_peer("comm_dst", node_->destination)
                                      : find_peer("comm_src", node_->source)};
+    const std::string_view own_name = is_send ? "comm_src" : "comm_dst";
+    if (const auto& own_rank = is_send ? node_->source : node_->destination;
+        own_rank && read_integer(own_name, own_rank, kMaxNicCount - 1) != rank_) {
+      throw_error(fmt::format("{} is {:.0f}, not the file's rank", own_name, *own_rank));
+    }
+    const auto [context, is_new] =
+        contexts_.try_emplace(node_->group_name, trace_.context_names.size());
+    if (is_new) {
+      trace_.context_names.push_back(node_->group_name);
+    }
+    result.context = context->second;
     result.operation.kind = is_send ? NodeKind::kSend : NodeKind::kReceive;
     result.operation.collective.size = read_size(1, transport::kMaxWriteSize);
     return result;
@@ -341,6 +369,9 @@ class TraceReader {
       groups_;  // By name, first rank and size.
   bool has_operation_counts_ = false;
   bool has_unnamed_groups_ = false;
+  std::uint64_t instant_memory_node_count_ = 0;
+  // By group name, into Trace::context_names. "0" is PyTorch's default group.
+  std::map<std::string, std::uint32_t> contexts_{{"", 0}, {"0", 0}};
   // Of the current rank and node.
   Rank rank_ = 0;
   ProcessGroups rank_groups_;

@@ -80,7 +80,8 @@ void append_program(std::string& text, const Program& program) {
 
 class GraphParser {
  public:
-  GraphParser(std::string_view text, const std::string& file_name) : scanner_(text, file_name) {}
+  GraphParser(std::string_view text, const std::string& file_name)
+      : scanner_(text, file_name), file_size_(text.size()) {}
 
   GraphBuilder parse_statements() && {
     parse_header();
@@ -168,6 +169,7 @@ class GraphParser {
     read_next_index("program", programs_.size());
     scanner_.require_word("{");
     NodeList nodes;
+    earlier_slot_count_ = slot_count_;
     parse_block(nodes, /*depth=*/0);
     programs_.push_back(builder_.add_program(nodes));
   }
@@ -243,6 +245,12 @@ class GraphParser {
     operation.collective.size = read_quantity(parse_size, kMaxCollectiveSize, format_size);
     scanner_.require_word("slot");
     operation.slot = read_integer("a slot", 0, kMaxProgramNodeCount);
+    // A program takes memory for every slot up to its highest, and a rank lists them all.
+    slot_count_ = std::max(slot_count_, earlier_slot_count_ + operation.slot + 1);
+    if (slot_count_ > file_size_) {
+      scanner_.throw_error(
+          fmt::format("slot {}: the file is too short to bind that many slots", operation.slot));
+    }
     if (operation.collective.has_root() && scanner_.accept_word("root")) {
       operation.collective.root = read_integer("a root", 0, rank_count_ - 1);
     }
@@ -326,6 +334,7 @@ class GraphParser {
   }
 
   LineScanner scanner_;
+  std::size_t file_size_;
   GraphBuilder builder_;
   std::uint32_t rank_count_ = 0;
   Rank next_rank_ = 0;
@@ -334,6 +343,9 @@ class GraphParser {
   std::uint64_t node_count_ = 0;
   std::uint64_t edge_count_ = 0;
   std::uint64_t member_count_ = 0;
+  // The sums over the programs, with and without the current one.
+  std::uint64_t slot_count_ = 0;
+  std::uint64_t earlier_slot_count_ = 0;
   // Of the current line.
   std::vector<NodeIndex> predecessors_;
   std::vector<Rank> ranks_;

@@ -86,16 +86,32 @@ void LineScanner::require_word(std::string_view lowercase_word) {
   }
 }
 
-std::uint64_t LineScanner::read_integer(std::string_view name, std::uint64_t min, std::uint64_t max,
-                                        std::string_view suffix) {
-  std::string_view digits = token_;
-  if (digits.size() > suffix.size() &&
-      equals_in_any_case(digits.substr(digits.size() - suffix.size()), suffix)) {
-    digits.remove_suffix(suffix.size());
+void LineScanner::shorten_token(std::size_t size) {
+  text_ = {token_.data() + size, text_.data() + text_.size()};
+  token_ = token_.substr(0, size);
+}
+
+bool LineScanner::accept_prefix(std::string_view lowercase_word) {
+  if (!equals_in_any_case(token_.substr(0, lowercase_word.size()), lowercase_word)) {
+    return false;
   }
+  shorten_token(lowercase_word.size());
+  pop_token();
+  return true;
+}
+
+void LineScanner::split_number() {
+  const std::size_t size = token_.find_first_not_of("0123456789.+-eE");
+  if (size != 0 && size != std::string_view::npos) {
+    shorten_token(size);
+  }
+}
+
+std::uint64_t LineScanner::read_integer(std::string_view name, std::uint64_t min,
+                                        std::uint64_t max) {
   std::uint64_t value = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
-  if (error != std::errc{} || end != digits.end() || value < min || value > max) {
+  const auto [end, error] = std::from_chars(token_.begin(), token_.end(), value);
+  if (error != std::errc{} || end != token_.end() || value < min || value > max) {
     throw_unexpected(fmt::format("{} from {} to {}", name, min, max));
   }
   pop_token();

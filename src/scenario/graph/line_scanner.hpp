@@ -26,9 +26,12 @@ class LineScanner {
   // Pops the token if it is that word.
   bool accept_word(std::string_view lowercase_word);
   void require_word(std::string_view lowercase_word);
-  // Pops a decimal integer, which `suffix` may follow. `name` says in a message what it is.
-  std::uint64_t read_integer(std::string_view name, std::uint64_t min, std::uint64_t max,
-                             std::string_view suffix = {});
+  // Pops `lowercase_word` if the token starts with it. The rest is the next token.
+  bool accept_prefix(std::string_view lowercase_word);
+  // Ends the token after the number that it starts with, if a word follows.
+  void split_number();
+  // Pops a decimal integer. `name` says in a message what it is.
+  std::uint64_t read_integer(std::string_view name, std::uint64_t min, std::uint64_t max);
 
   [[nodiscard]] std::size_t get_line_number() const { return line_number_; }
   [[noreturn]] void throw_error(std::string_view problem) const;
@@ -37,6 +40,7 @@ class LineScanner {
 
  private:
   void skip_separators();
+  void shorten_token(std::size_t size);
 
   std::string_view text_;  // After the token.
   std::string_view token_;

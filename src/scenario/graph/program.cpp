@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
@@ -87,6 +88,7 @@ Program::Program(const NodeList& nodes) : node_count_(nodes.get_node_count()) {
     distances_.insert(distances_.end(), distances.begin(), distances.end());
     return begin;
   };
+  std::set<std::uint16_t> streams{0};
   for (const Repeat& repeat : find_repeats(hashes, is_equal)) {
     const auto section = static_cast<std::uint32_t>(sections_.size());
     sections_.push_back({repeat.begin, repeat.length, repeat.count,
@@ -98,9 +100,10 @@ Program::Program(const NodeList& nodes) : node_count_(nodes.get_node_count()) {
            .predecessors_begin = append_distances(nodes.get_predecessor_distances(index)),
            .successors_begin = append_distances(successors.get_distances(index)),
            .successors_end = static_cast<std::uint32_t>(distances_.size())});
-      stream_count_ = std::max(stream_count_, nodes.get_operation(index).stream + 1U);
+      streams.insert(nodes.get_operation(index).stream);
     }
   }
+  streams_.assign(streams.begin(), streams.end());
   stored_nodes_.shrink_to_fit();
   distances_.shrink_to_fit();
   index_slots();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -84,8 +85,14 @@ class Program {
   // The nodes without predecessors, ascending.
   [[nodiscard]] std::span<const NodeIndex> get_roots() const { return roots_; }
   [[nodiscard]] std::span<const Section> get_sections() const { return sections_; }
-  // Above the stream of each node.
-  [[nodiscard]] std::uint32_t get_stream_count() const { return stream_count_; }
+  // The streams that the nodes use, and stream 0, have consecutive indexes from 0.
+  [[nodiscard]] std::uint32_t get_stream_count() const {
+    return static_cast<std::uint32_t>(streams_.size());
+  }
+  [[nodiscard]] std::uint16_t find_stream_index(std::uint16_t stream) const {
+    return static_cast<std::uint16_t>(std::ranges::lower_bound(streams_, stream) -
+                                      streams_.begin());
+  }
   // Above the slot of each node.
   [[nodiscard]] std::uint32_t get_slot_count() const {
     return static_cast<std::uint32_t>(slot_offsets_.size() - 1);
@@ -107,7 +114,7 @@ class Program {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(node_count_, stream_count_, sections_, stored_nodes_, distances_, roots_, slot_offsets_,
+    archive(node_count_, streams_, sections_, stored_nodes_, distances_, roots_, slot_offsets_,
             slot_nodes_);
   }
 
@@ -129,7 +136,7 @@ class Program {
   void index_slots();
 
   std::uint32_t node_count_ = 0;
-  std::uint32_t stream_count_ = 1;
+  std::vector<std::uint16_t> streams_{0};  // Ascending.
   std::vector<Section> sections_;
   std::vector<StoredNode> stored_nodes_;
   std::vector<std::uint32_t> distances_;

@@ -13,6 +13,7 @@
 #include "base/error.hpp"
 #include "base/fabric_config.hpp"
 #include "scenario/graph/line_scanner.hpp"
+#include "scenario/graph/validation.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
@@ -58,7 +59,9 @@ class GoalParser {
       if (rank_ < trace.ranks.size() || early_ranks.contains(rank_)) {
         scanner_.throw_error(fmt::format("rank {} is defined twice", rank_));
       }
-      early_ranks.emplace(rank_, parse_rank());
+      const RankTrace& rank = early_ranks.emplace(rank_, parse_rank()).first->second;
+      node_count_ += rank.nodes.size();
+      edge_count_ += rank.edges.size();
       while (auto entry = early_ranks.extract(static_cast<Rank>(trace.ranks.size()))) {
         trace.add_rank(std::move(entry.mapped()));
       }
@@ -103,12 +106,15 @@ class GoalParser {
     scanner_.require_word("{");
     is_after_brace_ = true;
     RankTrace rank;
-    labels_ = {};
-    streams_ = {};
+    // Unlike clear, these free the buckets, which would cost every later rank the largest one's
+    // time.
+    labels_ = decltype(labels_)();
+    streams_ = decltype(streams_)();
     dependencies_.clear();
     while (require_statement(), !scanner_.accept_word("}")) {
       try {
         parse_statement(rank);
+        check_size(rank);
       } catch (const InputError& error) {
         throw InputError(fmt::format("{} (rank {})", error.what(), rank_));
       }
@@ -116,6 +122,14 @@ class GoalParser {
     is_after_brace_ = true;
     add_edges(rank);
     return rank;
+  }
+
+  void check_size(const RankTrace& rank) const {
+    if (const auto problem =
+            graph::check_graph_size(rank.nodes.size(), node_count_ + rank.nodes.size(),
+                                    edge_count_ + dependencies_.size())) {
+      scanner_.throw_error(*problem);
+    }
   }
 
   void parse_statement(RankTrace& rank) {
@@ -164,6 +178,7 @@ class GoalParser {
 
   // Generators that compute a time in floating point write it with a fraction.
   Picoseconds read_duration() {
+    scanner_.split_number();
     const std::optional<std::uint64_t> count =
         parse_decimal(scanner_.get_token(), time_unit_.count(), Rounding::kNearest);
     if (!count || *count > static_cast<std::uint64_t>(kMaxDelay.count())) {
@@ -173,6 +188,18 @@ class GoalParser {
     return Picoseconds{static_cast<std::int64_t>(*count)};
   }
 
+  // An operation needs no space between a number and a word.
+  std::uint64_t read_integer(std::string_view name, std::uint64_t max) {
+    scanner_.split_number();
+    return scanner_.read_integer(name, 0, max);
+  }
+
+  // Sources and tags have 32 bits, and a generator may print the wildcard as unsigned.
+  bool accept_wildcard() {
+    scanner_.split_number();
+    return scanner_.accept_word("-1") || scanner_.accept_word("4294967295");
+  }
+
   TraceNode parse_operation(NodeKind kind, std::uint64_t id) {
     TraceNode node{.operation = {}, .id = id};
     node.operation.kind = kind;
@@ -180,24 +207,23 @@ class GoalParser {
     if (kind == NodeKind::kCompute) {
       node.operation.duration = read_duration();
     } else {
-      node.operation.collective.size =
-          scanner_.read_integer("a size in bytes", 0, transport::kMaxWriteSize, "b");
-      scanner_.accept_word("b");
-      scanner_.require_word(is_receive ? "from" : "to");
-      node.peer = is_receive && scanner_.accept_word("-1")
+      node.operation.collective.size = read_integer("a size in bytes", transport::kMaxWriteSize);
+      scanner_.accept_prefix("b");
+      if (const std::string_view word = is_receive ? "from" : "to"; !scanner_.accept_prefix(word)) {
+        scanner_.throw_unexpected(quote_text(word));
+      }
+      node.peer = is_receive && accept_wildcard()
                       ? kAnyRank
-                      : static_cast<Rank>(scanner_.read_integer("a rank", 0, rank_count_ - 1));
+                      : static_cast<Rank>(read_integer("a rank", rank_count_ - 1));
     }
     std::uint64_t cpu = 0;
     while (true) {
-      if (scanner_.accept_word("cpu")) {
-        cpu = scanner_.read_integer("a CPU", 0, UINT32_MAX);
-      } else if (kind != NodeKind::kCompute && scanner_.accept_word("tag")) {
-        node.tag = is_receive && scanner_.accept_word("-1")
-                       ? kAnyTag
-                       : scanner_.read_integer("a tag", 0, kAnyTag - 1);
-      } else if (kind != NodeKind::kCompute && scanner_.accept_word("nic")) {
-        max_nic_ = std::max(max_nic_, scanner_.read_integer("a NIC", 0, kMaxNicsPerHost - 1));
+      if (scanner_.accept_prefix("cpu")) {
+        cpu = read_integer("a CPU", UINT32_MAX);
+      } else if (kind != NodeKind::kCompute && scanner_.accept_prefix("tag")) {
+        node.tag = is_receive && accept_wildcard() ? kAnyTag : read_integer("a tag", kAnyTag - 1);
+      } else if (kind != NodeKind::kCompute && scanner_.accept_prefix("nic")) {
+        max_nic_ = std::max(max_nic_, read_integer("a NIC", kMaxNicsPerHost - 1));
       } else {
         break;
       }
@@ -254,6 +280,9 @@ class GoalParser {
   bool is_after_brace_ = false;
   Rank rank_count_ = 0;
   std::uint64_t max_nic_ = 0;
+  // Of the ranks that have ended.
+  std::uint64_t node_count_ = 0;
+  std::uint64_t edge_count_ = 0;
   // Of the current rank.
   Rank rank_ = 0;
   std::unordered_map<std::string_view, NodeIndex> labels_;

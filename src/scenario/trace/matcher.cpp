@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "scenario/graph/validation.hpp"
+#include "scenario/text.hpp"
 
 namespace spray::trace {
 namespace {
@@ -33,10 +34,10 @@ struct PostedNode {
   double time;
 };
 
-// Posted nodes by (destination, source, tag), in the order of posting.
+// Posted nodes by (destination, source, tag, context), in the order of posting.
 class PostedQueue {
  public:
-  using Key = std::tuple<Rank, Rank, std::uint64_t>;
+  using Key = std::tuple<Rank, Rank, std::uint64_t, std::uint32_t>;
 
   void add_node(const Key& key, const PostedNode& node) {
     nodes_.emplace(std::pair(key, node.order), node);
@@ -252,14 +253,14 @@ class Matcher {
     for (std::uint32_t wildcards = 0; wildcards < kWildcardCombinationCount; ++wildcards) {
       if ((ranks_[node.peer].wildcard_mask >> wildcards & 1) != 0) {
         visit(PostedQueue::Key{node.peer, (wildcards & 1) != 0 ? kAnyRank : send.rank,
-                               (wildcards & 2) != 0 ? kAnyTag : node.tag});
+                               (wildcards & 2) != 0 ? kAnyTag : node.tag, node.context});
       }
     }
   }
 
   PostedQueue::Key make_receive_key(const PostedNode& receive) {
     const TraceNode& node = get_node(receive.rank, receive.index);
-    return {receive.rank, node.peer, node.tag};
+    return {receive.rank, node.peer, node.tag, node.context};
   }
 
   void post_message(Rank rank, NodeIndex index) {
@@ -314,10 +315,13 @@ class Matcher {
     const bool is_send = node.operation.kind == NodeKind::kSend;
     trace_->throw_error(
         rank, node,
-        fmt::format("unmatched {} {} {} with {}", graph::describe_operation(node.operation),
+        fmt::format("unmatched {} {} {} with {}{}", graph::describe_operation(node.operation),
                     is_send ? "to" : "from",
                     node.peer == kAnyRank ? "any rank" : fmt::format("rank {}", node.peer),
-                    node.tag == kAnyTag ? "any tag" : fmt::format("tag {}", node.tag)));
+                    node.tag == kAnyTag ? "any tag" : fmt::format("tag {}", node.tag),
+                    node.context == 0
+                        ? ""
+                        : " in group " + quote_text(trace_->context_names[node.context])));
   }
 
   // With false, the node of that index becomes ready. With true, the stream of that index is idle.

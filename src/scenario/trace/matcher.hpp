@@ -16,7 +16,7 @@ struct Message {
 
 // Runs `trace` on a nominal network without contention, to fix what a real run leaves to timing:
 //
-// - A receive takes the earliest send with its source and tag, as in MPI, and that send's size.
+// - A receive takes the earliest send with its source, tag and context, as in MPI, and its size.
 // - The k-th collective of a group in each member's file is one operation. A group runs one at a
 //   time, as in NCCL: new edges chain them in the order in which they became ready.
 //

@@ -22,6 +22,8 @@ struct TraceNode {
   std::uint64_t id = 0;        // What the trace's reader needs to name the node.
   std::uint64_t tag = 0;
   std::uint32_t peer = 0;  // Of a message: a rank. Of a collective: an index of Trace::groups.
+  std::uint32_t context =
+      0;  // Of a message: an index of Trace::context_names. Its match has the same.
 };
 
 struct Edge {

@@ -19,6 +19,8 @@ struct Trace {
   std::function<std::string(std::uint64_t)> format_phrase;
   std::vector<std::vector<Rank>>
       groups;  // Each is used, and only by its ranks, which are distinct.
+  // The names of the process groups that messages use. The first is the default one.
+  std::vector<std::string> context_names{""};
   std::vector<RankTrace> ranks;
   // Above 1, `ranks` has one rank, without messages, which stands for this many in every group.
   std::uint32_t replica_count = 1;

@@ -288,10 +288,11 @@ void GraphExecutor::release_node(Rank& rank, NodeIndex node, const graph::Operat
   } else if (operation.stream == 0) {
     start_compute(rank, node, operation, now);
   } else {
-    std::vector<NodeIndex>& ready_nodes = rank.streams[operation.stream].ready_nodes;
+    const std::uint16_t stream = rank.program->find_stream_index(operation.stream);
+    std::vector<NodeIndex>& ready_nodes = rank.streams[stream].ready_nodes;
     ready_nodes.push_back(node);
     std::ranges::push_heap(ready_nodes, std::greater{});
-    leaf_->graph_work.changed_streams.push_back(operation.stream);
+    leaf_->graph_work.changed_streams.push_back(stream);
   }
 }
 
@@ -336,7 +337,8 @@ void GraphExecutor::end_node(Rank& rank, NodeIndex node, Picoseconds now) {
     --rank.running_communication_count;
   } else {
     --rank.running_compute_count;
-    if (const std::uint16_t stream = ended.operation->stream; stream != 0) {
+    if (const std::uint16_t stream = rank.program->find_stream_index(ended.operation->stream);
+        stream != 0) {
       rank.streams[stream].is_busy = false;
       leaf_->graph_work.changed_streams.push_back(stream);
     }

@@ -2,7 +2,9 @@
 
 import gzip
 import json
+import math
 import shutil
+import struct
 from collections.abc import Sequence
 
 from cli_testing import CliTestCase
@@ -128,6 +130,60 @@ class ChakraTest(CliTestCase):
         # Ranks 1 and 3 send the mean of their sizes.
         self.assertIn("40us stream 2 after 1\n  all-to-all 200B", self.read_file("out.graph"))
         self.assertEqual(self.read_rows("map.csv")[-1], {"rank": "3", "node": "2", "source": "3"})
+
+    def test_a_message_matches_only_in_its_group(self) -> None:
+        def encode_message(node_id: int, node_type: int, group: str, size: int) -> bytes:
+            return encode_node(node_id, node_type, comm_size=size, pg_name=group)
+
+        self.write_file("pair.json", json.dumps({"a": [0, 1], "b": [0, 1], "c": [0, 1]}))
+        self.write_rank(0, [encode_message(1, SEND, "a", 1), encode_message(2, SEND, "b", 2)], "pair")
+        receives = [encode_message(1, RECEIVE, "b", 9), encode_message(2, RECEIVE, "a", 9)]
+        self.write_rank(1, receives, "pair")
+
+        self.import_trace(prefix="pair")
+
+        self.assertIn("receive 2B slot 0\n  receive 1B slot 1", self.read_file("out.graph"))
+        self.write_rank(1, [receives[0], encode_message(2, RECEIVE, "c", 9)], "pair")
+        self.assertIn('in group "a"', self.import_trace(prefix="pair", expected_status=2))
+
+    def test_comm_group_names_a_group(self) -> None:
+        self.write_file("model.json", json.dumps({"1": [0, 1], "2": [2, 3]}))
+        for rank in range(4):
+            node = encode_node(1, COLLECTIVE, comm_type=0, comm_size=8, comm_group=1 + rank // 2)
+            self.write_rank(rank, [node])
+
+        self.import_trace()
+
+        self.assertIn("communicator 1 ranks 2 3\n", self.read_file("out.graph"))
+
+    def test_memory_storage_and_data_nodes_take_their_duration(self) -> None:
+        fields = encode_field(7, 40)
+        self.write_rank(0, [encode_node(kind, kind, [], [], fields) for kind in (2, 3, 8, 9)], "io")
+
+        self.import_trace(prefix="io")
+
+        self.compute_digest("out.toml")
+        self.assertEqual(self.read_rows("last/iterations.csv")[0]["duration_ns"], "160000")
+
+    def test_an_invalid_value_is_refused(self) -> None:
+        def encode_double(name: str, value: float) -> bytes:
+            return encode_field(10, encode_field(1, name.encode()) + b"\x19" + struct.pack("<d", value))
+
+        def encode_send(fields: bytes = b"", **attributes: int | str) -> bytes:
+            return encode_node(9, SEND, [], [], fields, **attributes)
+
+        for expected_text, node in {
+            "its type is 99": encode_node(9, 99),
+            "a comm_size, but no type": encode_node(9, 0, comm_size=8),
+            "num_ops is nan": encode_node(9, COMPUTE, [], [], encode_double("num_ops", math.nan)),
+            "num_ops is -1": encode_node(9, COMPUTE, [], [], encode_double("num_ops", -1)),
+            "comm_dst is 1.5": encode_send(encode_double("comm_dst", 1.5), comm_size=8),
+            "comm_size is 0.5": encode_send(encode_double("comm_size", 0.5), comm_dst=1),
+            "comm_tag is nan": encode_send(comm_size=8, comm_dst=1, comm_tag="first"),
+            "comm_src is 2": encode_send(comm_size=8, comm_dst=1, comm_src=2),
+        }.items():
+            self.write_rank(0, [*encode_pipeline_rank(0), node])
+            self.assert_import_refused(expected_text)
 
     def test_involved_dim_selects_the_groups_of_the_given_dimensions(self) -> None:
         flags = encode_field(1, b"involved_dim") + encode_field(28, encode_field(1, b"\1\0\1"))

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "scenario/aicb/pipeline_rows.hpp"
 #include "scenario/graph/collective_schedule.hpp"
 #include "scenario/graph/graph_file.hpp"
 #include "unit/scenario/scenario_testing.hpp"
@@ -83,7 +84,7 @@ TEST(ConverterTest, KeepsTheOrderTheComputeTimesAndTheOverlap) {
       make_file("16 all_gpus: 32", {"a -1 1000 ALLGATHER 800 2000 NONE 0 3000 ALLREDUCE 64 7",
                                     "b -1 10 NONE 0 20 REDUCESCATTER 1600 30 ALLREDUCE 128 5"}));
 
-  // Only the next collective of its group waits for a weight gradient.
+  // Only its update and the next collective of its group wait for a weight gradient.
   EXPECT_THAT(graph::format_graph(graph), HasSubstr(R"({
   compute 1us
   all-gather 800B slot 0 after 1
@@ -91,8 +92,10 @@ TEST(ConverterTest, KeepsTheOrderTheComputeTimesAndTheOverlap) {
   reduce-scatter 1600B slot 0 after 1
   compute 35ns after 1
   all-reduce 128B slot 1 after 1
-  compute 5us after 2
-  all-reduce 64B slot 1 after 1 2
+  compute 5ns after 1 2
+  compute 5us after 3
+  all-reduce 64B slot 1 after 1 3
+  compute 7ns after 1 2
 })"));
   // 15 / 16 of the buffer leaves the host, over 8 NICs; 93.75 is rounded up.
   EXPECT_THAT(list_sizes(graph, 3),
@@ -133,6 +136,55 @@ TEST(ConverterTest, StagesAlternateForwardAndBackwardTasksAfterTheirWarmup) {
   EXPECT_THAT(list_compute_times(import_text(make_pipeline(2, 2, 4)), 1),
               ElementsAre(100, 102, 101 + 201, 103 + 203, 104, 200, 106, 202, 105 + 205, 107 + 207,
                           204, 206));
+}
+
+// The numbers of the first and the last row in the pipeline.
+std::pair<std::size_t, std::size_t> find_body(const std::vector<std::string>& leading_rows,
+                                              const std::vector<std::string>& microbatch_rows,
+                                              const std::vector<std::string>& trailing_rows,
+                                              std::size_t microbatch_count) {
+  std::vector<std::string> rows = leading_rows;
+  for (std::size_t count = 0; count < microbatch_count; ++count) {
+    rows.insert(rows.end(), microbatch_rows.begin(), microbatch_rows.end());
+  }
+  rows.insert(rows.end(), trailing_rows.begin(), trailing_rows.end());
+  const Workload workload = parse_workload(make_file("1", rows), "model.txt");
+  const std::span<const Layer> body = find_pipeline_rows(workload.layers, microbatch_count);
+  return {body.front().row_number, body.back().row_number};
+}
+
+TEST(ConverterTest, ThePipelineHasExactlyTheRowsOfTheMicrobatches) {
+  const std::string gradients = " -1 1 ALLGATHER 8 1 NONE 0 1 REDUCESCATTER 8 100";
+  const std::string backward = " -1 1 NONE 0 1 ALLREDUCE 8 1 NONE 0 100";
+  const std::string forward = " -1 1 ALLGATHER 8 1 NONE 0 1 NONE 0 100";
+  const std::string empty = " -1 1 NONE 8 1 NONE 8 1 NONE 0 100";
+  const std::string measured = " -1 900 NONE 0 900 NONE 0 1 NONE 0 100";
+  for (const std::size_t count : {1, 2, 5}) {
+    // As AICB writes sequence parallelism without compute times.
+    const std::vector<std::string> layers{"embedding_layer" + empty, "mlp_row" + forward,
+                                          "mlp_row" + forward, "embedding_norm" + forward};
+    EXPECT_THAT(find_body({"grad_norm" + gradients}, layers,
+                          {"cross_entropy1" + forward, "optimizer1" + forward}, count),
+                Pair(2, 1 + 4 * count));
+    if (count > 1) {
+      EXPECT_THAT(find_body({"a" + gradients}, layers, {"b" + forward, "c" + forward}, count),
+                  Pair(2, 1 + 4 * count));
+    }
+    // Names that tell nothing.
+    EXPECT_THAT(find_body({"a" + gradients, "a" + backward}, {"a" + measured, "a" + measured},
+                          {"a" + forward, "a" + forward}, count),
+                Pair(3, 2 + 2 * count));
+    EXPECT_THAT(find_body({}, {"a" + forward, "a" + forward}, {}, count), Pair(1, 2 * count));
+    EXPECT_THAT(find_body({}, {"a" + gradients, "a" + gradients}, {}, count), Pair(1, 2 * count));
+  }
+}
+
+TEST(ConverterTest, WarnsOfUnequalMicrobatches) {
+  const std::vector<std::string> rows(5, "a -1 9 NONE 0 9 NONE 0 0 NONE 0 0");
+  const std::string text = make_file("1 pp: 2 ga: 2 all_gpus: 2 pp_comm: 8", rows);
+
+  EXPECT_THAT(convert_workload(parse_workload(text, "model.txt"), {}).warnings,
+              ElementsAre(HasSubstr("rows 1-5")));
 }
 
 TEST(ConverterTest, NoPipelineShapeOrRowSelectionDeadlocks) {

@@ -91,6 +91,17 @@ TEST(GoalTest, AWildcardTakesTheEarliestSend) {
       HasSubstr("  receive 2B slot 0\n  receive 1B slot 1 after 1\n"));
 }
 
+TEST(GoalTest, AnOperationNeedsNoSpaceAroundItsNumbers) {
+  EXPECT_EQ(
+      convert_ranks({"a: send 8bto1tag3cpu 2nic 0\nb: calc 1e3cpu2", "recv 8b from -1tag-1nic0"}),
+      convert_ranks({"a: send 8b to 1 tag 3\nb: calc 1000 cpu 2", "recv 8b from 0 tag 3"}));
+}
+
+TEST(GoalTest, AWildcardMayBeUnsigned) {
+  EXPECT_EQ(convert_ranks({"send 8b to 1 tag 7", "recv 8b from 4294967295 tag 4294967295"}),
+            convert_ranks({"send 8b to 1 tag 7", "recv 8b from 0 tag 7"}));
+}
+
 TEST(GoalTest, AMessageToTheSameRankIsAnEdge) {
   EXPECT_THAT(convert_ranks({"recv 5b from 0\nsend 5b to 0"}),
               HasSubstr("  compute 0us\n  compute 0us after 1\n"));
