@@ -52,6 +52,7 @@ spec:
             - run
             - /scenario/scenario.toml
             - --resume
+            - --single-coordinator  # Every pod of this job has the same volume.
             - --output=/data/results
             - --listen=0.0.0.0:7000
             - --expect-workers=32  # The number of workers.

@@ -42,7 +42,9 @@ run_worker() {
 export -f run_with_restarts run_worker
 
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none bash -c run_worker &
-run_with_restarts spray "$@" --resume --listen "0.0.0.0:$port" --expect-workers "$SLURM_JOB_NUM_NODES"
+# Slurm runs one instance of a job at a time, and may requeue it on other nodes.
+run_with_restarts spray "$@" --resume --single-coordinator \
+  --listen "0.0.0.0:$port" --expect-workers "$SLURM_JOB_NUM_NODES"
 status=$?
 # The end of the job would kill the workers before they have removed their files.
 ((status < 2)) && timeout 30 tail --pid=$! --follow /dev/null

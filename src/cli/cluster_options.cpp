@@ -63,6 +63,8 @@ std::vector<Option> ClusterOptions::declare_options(std::vector<Option> options)
        {"--expect-workers", &expected_worker_count, "N",
         "With --listen: start once N workers have joined", false, 1, kMaxWorkerCount},
        {"--resume", &resumes, "", "Continue the run in the output directory, or start it"},
+       {"--single-coordinator", &is_single_coordinator, "",
+        "No other output directory has this run: finish it without a majority of its workers"},
        declare_token_file_option(token_file),
        {"--routing", &routing, "MODE",
         "Paths between workers: auto (default), direct, grid, cube or dragonfly"},
@@ -108,6 +110,7 @@ cluster::CoordinatorOptions ClusterOptions::make_coordinator_options(
                       : overwrites ? cluster::OpenMode::kOverwrite
                                    : cluster::OpenMode::kCreate;
   options.resumes = resumes;
+  options.is_single_coordinator = is_single_coordinator;
   options.expects_successor = is_interrupted_by_sigterm;
   if (!listen_address.empty()) {
     options.listen_address = cluster::parse_address(listen_address, "--listen");

@@ -33,6 +33,7 @@ struct ClusterOptions {
   std::uint32_t expected_worker_count = 0;
   std::string listen_address;
   bool resumes = false;
+  bool is_single_coordinator = false;
   std::filesystem::path token_file;
   std::string routing;
   std::string pipelining;

@@ -165,6 +165,7 @@ class RunCommand : public Command {
     options.prepare_output = prepare_output;
     options.control = control;
     cluster::CoordinatorResult result = cluster::run_coordinator(model, options);
+    coordinator_options_->control_run_id = result.run_id;
     if (coordinator_options_->listen_address) {
       // The workers join the next run at the same port, even if --listen asked for any.
       coordinator_options_->listen_address->port = result.address.port;

@@ -22,7 +22,8 @@ endif()
 foreach(name IN ITEMS doctored_records udp_network_faults udp_process_faults serve_fabric_faults
                       serve_host_faults serve_process_faults batch_process_faults machine_records
                       udp_late_packets udp_burst_network_faults.Slow nccl_ended_ranks.Slow
-                      batch_relay_faults.Slow takeover_short.Slow ${provider_checks})
+                      batch_relay_faults.Slow takeover_short.Slow takeover_voting_short.Slow
+                      takeover_planted_defect.Slow ${provider_checks})
   get_filename_component(check ${name} NAME_WE)
   add_test(NAME checker.${name}
            COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_promises.py

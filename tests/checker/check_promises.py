@@ -18,6 +18,7 @@ import late_packet_check
 import machine_checks
 import provider_checks
 import takeover_checks
+import voting_checks
 from nccl_load import NcclLoad
 from provider_loads import FabricLoad, MpiLoad
 from stream_generator import BURST_SHAPE
@@ -48,6 +49,9 @@ CHECKS: dict[str, Callable[[TestBed], Counter[str]]] = {
     "takeover_workers": takeover_checks.check_overlapping_faults,
     "takeover_survivors": partial(takeover_checks.check_overlapping_faults, draws_recovery=False),
     "takeover_quorums": takeover_checks.check_lasting_partition,
+    "takeover_voting": voting_checks.check_voting,
+    "takeover_voting_short": partial(voting_checks.check_voting, action_count=2),
+    "takeover_planted_defect": voting_checks.check_planted_defect,
     "machine_records": machine_checks.check_machine_records,
     "libfabric_machine_records": machine_checks.check_libfabric_machine_records,
     "libfabric_udp": partial(provider_checks.check_udp_faults, FabricLoad),

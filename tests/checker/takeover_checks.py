@@ -49,10 +49,18 @@ class Injection:
 class TakeoverCluster:
     """Machines 0 and 1 coordinate, and may also have a worker."""
 
-    def __init__(self, bed: TestBed, arguments: list[str], draws_recovery: bool = True) -> None:
+    def __init__(
+        self,
+        bed: TestBed,
+        arguments: list[str],
+        draws_recovery: bool = True,
+        worker_count: int | None = None,
+        max_injection_count: int = MAX_INJECTION_COUNT,
+    ) -> None:
         choose = bed.random.choice
         self.bed = bed
-        self.worker_count = choose((2, 3, 3, 4, 5))
+        self.worker_count = worker_count or choose((2, 3, 3, 4, 5))
+        self._max_injection_count = max_injection_count
         first_index = choose((2, 2, 1, 0)) if self.worker_count > 2 else 2
         self.machines = [Machine(bed, index) for index in range(first_index + self.worker_count)]
         self.worker_machines = self.machines[first_index:]
@@ -119,7 +127,7 @@ class TakeoverCluster:
 
     def inject_fault(self) -> None:
         number = len(self.injections)
-        if not self._injects_faults or not self.coordinators or number == MAX_INJECTION_COUNT:
+        if not self._injects_faults or not self.coordinators or number == self._max_injection_count:
             return
         index = self.bed.random.choice(list(self.coordinators))
         probability = (2001 + number) / 100000
@@ -356,8 +364,8 @@ def check_overlapping_faults(bed: TestBed, draws_recovery: bool = True) -> Count
 
 
 def check_lasting_partition(bed: TestBed) -> Counter[str]:
-    """Both sides have a coordinator, and the partition outlasts the run. Both may finish only with
-    equally many workers, and neither may ever confirm a fault that a finished run lacks."""
+    """Both sides have a coordinator, and the partition outlasts the run. A minority of the workers
+    must not finish, and neither side may ever confirm a fault that a finished run lacks."""
     (bed.directory / "job.toml").write_text(draw_scenario(bed))
     cluster = TakeoverCluster(bed, ["run", "job.toml", "--set=job.steps=60"])
     cluster.wait_for_progress(2)

@@ -1,5 +1,6 @@
 #include "cluster/checkpoint/checkpoint_store.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -148,7 +149,7 @@ bool CheckpointStore::write_image(const ImageId& id, ByteSpan image) const {
 Bytes CheckpointStore::read_image(const ImageId& id) const {
   try {
     const AnchoredPath path = open_state_directory(state_directory_) / format_file_name(id);
-    Bytes image = read_state_file(path);
+    Bytes image = open_state_file(path, O_RDONLY)->read_to_end();
     if (compute_checksum(image) == id.checksum) {
       return image;
     }

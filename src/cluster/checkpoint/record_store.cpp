@@ -1,164 +1,257 @@
 #include "cluster/checkpoint/record_store.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
-#include <map>
-#include <optional>
+#include <array>
+#include <set>
 #include <system_error>
 
-#include "base/files.hpp"
+#include "base/hash.hpp"
 #include "cluster/checkpoint/state_directory.hpp"
 #include "net/channel/log.hpp"
 
 namespace spray::cluster {
 namespace {
 
-namespace fs = std::filesystem;
-
 constexpr std::string_view kRecordExtension = ".record";
-constexpr std::size_t kRunPrefixSize = 17;
+constexpr std::size_t kNameFieldSize = 17;  // With its separator.
 constexpr std::chrono::days kExpiryAge{30};
 
 std::string format_run_prefix(std::uint64_t run_id) { return fmt::format("{:016x}-", run_id); }
 
+std::string format_key_prefix(const RecordKey& key) {
+  return fmt::format("{}{:016x}-", format_run_prefix(key.run_id), key.directory_id);
+}
+
+std::string format_file_name(const VoterState& state, bool is_abandoned = false) {
+  return fmt::format("{}{:016x}{}{}", format_key_prefix(state.record.key), state.voter_id,
+                     is_abandoned ? "-0000000000000000" : "", kRecordExtension);
+}
+
 // Whether spray named the file: an image, a record, or the temporary file of either.
 bool is_state_file(std::string_view name) {
   const std::size_t stem_size = name.find_first_not_of("0123456789abcdef-");
-  return (stem_size == 3 * kRunPrefixSize - 1 && name.substr(stem_size).starts_with(".leaf")) ||
-         (stem_size == 4 * kRunPrefixSize - 1 &&
+  const bool has_three_fields = stem_size == 3 * kNameFieldSize - 1;
+  return (has_three_fields && name.substr(stem_size).starts_with(".leaf")) ||
+         ((has_three_fields || stem_size == 4 * kNameFieldSize - 1) &&
           name.substr(stem_size).starts_with(kRecordExtension));
 }
 
-std::optional<ReplicatedRecord> read_record_file(const fs::path& path) {
-  if (path.extension() != kRecordExtension) {
-    return std::nullopt;
+bool is_record_file(const AnchoredPath& path) {
+  return path.get_path().extension() == kRecordExtension;
+}
+
+// A rename keeps it. A copy has another, also if it reuses the inode's number.
+std::uint64_t get_file_identity(const File& file) {
+  struct statx status {};
+  if (statx(file.get_descriptor(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot identify a record file");
   }
+  return hash_values(status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
+// Unlike flock(2), these locks can be tested without being taken. A file system without locks must
+// not stop a run.
+bool is_locked_elsewhere(const File& file, int command) {
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  if (fcntl(file.get_descriptor(), command, &lock) != 0) {
+    return errno == EAGAIN || errno == EACCES;
+  }
+  return command == F_OFD_GETLK && lock.l_type != F_UNLCK;
+}
+
+ReplicatedRecord decode_version_2(ByteSpan body) {
+  ReplicatedRecord record;
+  std::uint32_t is_finished = 0;
+  std::array<std::uint64_t, 3> lineage{};
+  deserialize_values(body, record.key, record.version, record.scenario_checksum, record.role,
+                     record.directory_ids, record.expected_worker_count, is_finished,
+                     record.injected_faults, record.build_id, record.progress, lineage);
+  if (is_finished != 0) {
+    record.stage = RunStage::kEnded;
+    record.superseded_keys = {kAnyLegacyKey};
+  }
+  return record;
+}
+
+std::optional<RecordFile> read_record_file(const File& file, const AnchoredPath& path) {
   try {
     std::uint32_t format_version = 0;
     std::uint64_t checksum = 0;
     Bytes body;
-    deserialize_values(read_state_file(open_state_directory(path.parent_path()) / path.filename()),
-                       format_version, checksum, body);
+    deserialize_values(file.read_to_end(), format_version, checksum, body);
     if (format_version > kRecordFormatVersion || checksum != compute_checksum(body)) {
       throw RunError("it fails its checksum, or has a later format version");
     }
-    if (format_version == 1) {
-      body.resize(body.size() + sizeof(CoordinatorLineage));
+    RecordFile result;
+    result.name = path.get_path().filename();
+    result.is_locked = is_locked_elsewhere(file, F_OFD_GETLK);
+    VoterState& state = result.state;
+    if (format_version < kRecordFormatVersion) {
+      state.record = decode_version_2(body);
+      return result;
     }
-    ReplicatedRecord record;
-    deserialize_values(body, record);
-    return record;
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::no_such_file_or_directory) {
-      log_event(fmt::format("cannot read a run's record: {}", error.what()));
-    }
-    return std::nullopt;
+    std::uint64_t identity = 0;
+    deserialize_values(body, state.record, state.voter_id, state.promised_epoch,
+                       state.join_checksum, identity);
+    result.is_original =
+        identity == get_file_identity(file) && result.name == format_file_name(state);
+    return result;
   } catch (const RunError& error) {
-    log_event(fmt::format("ignoring {}: {}", path.string(), error.what()));
+    log_event(fmt::format("ignoring {}: {}", path.to_string(), error.what()));
     return std::nullopt;
   }
 }
 
-std::vector<ReplicatedRecord> read_record_files(const std::vector<fs::path>& paths) {
-  std::vector<ReplicatedRecord> records;
-  for (const fs::path& path : paths) {
-    if (auto record = read_record_file(path)) {
-      records.push_back(std::move(*record));
-    }
-  }
-  return records;
-}
-
-void remove_state_file(const fs::path& path) {
-  std::error_code ignored_error;
-  fs::remove(path, ignored_error);
+bool has_expired(const AnchoredPath& path) {
+  struct stat status {};
+  return fstatat(path.get_anchor_descriptor(), path.get_relative_path(), &status, 0) == 0 &&
+         std::chrono::system_clock::from_time_t(status.st_mtime) + kExpiryAge <
+             std::chrono::system_clock::now();
 }
 
 }  // namespace
 
-bool RecordStore::write_record(const ReplicatedRecord& record) const {
-  try {
-    // A worker that shares the directory may have written it, or this one before it joined again.
-    if (read_record_file(get_record_path(record))) {
-      sync_directory(state_directory_);
-      return true;
-    }
-    const Bytes body = serialize_values(record);
-    create_private_directory(state_directory_);
-    replace_private_file(get_record_path(record),
-                         serialize_values(kRecordFormatVersion, compute_checksum(body), body));
-    return true;
-  } catch (const std::system_error& error) {
-    log_event(fmt::format("cannot write the run's record: {}", error.what()));
-    return false;
-  }
+std::vector<RecordFile> RecordStore::read_files(const RecordKey& key) const {
+  return read_files(format_key_prefix(key));
 }
 
-std::vector<ReplicatedRecord> RecordStore::read_records() const {
-  return read_record_files(list_files(""));
-}
-
-std::vector<ReplicatedRecord> RecordStore::read_records(std::uint64_t run_id) const {
-  return read_record_files(list_files(format_run_prefix(run_id)));
-}
-
-void RecordStore::remove_record(const ReplicatedRecord& record) const {
-  remove_state_file(get_record_path(record));
-}
-
-void RecordStore::remove_run_records(std::uint64_t run_id) const {
-  for (const fs::path& path : list_files(format_run_prefix(run_id))) {
-    if (path.filename().native().find(kRecordExtension) != std::string::npos) {
-      if (const auto record = read_record_file(path); !record || record->is_finished == 0) {
-        remove_state_file(path);
+std::vector<RecordFile> RecordStore::read_files(std::string_view prefix) const {
+  std::vector<RecordFile> files;
+  visit_files(prefix, [&](const AnchoredPath& path) {
+    if (is_record_file(path)) {
+      if (auto file = read_record_file(*open_state_file(path, O_RDONLY), path)) {
+        files.push_back(std::move(*file));
       }
     }
+  });
+  return files;
+}
+
+std::optional<VoterState> RecordStore::claim_file(const RecordKey& key,
+                                                  std::unique_ptr<File>& lock) const {
+  std::vector<RecordFile> files = read_files(key);
+  std::ranges::sort(files, std::greater{},
+                    [](const RecordFile& file) { return file.state.record.version; });
+  std::optional<VoterState> state;
+  const auto try_claim = [&](const AnchoredPath& path) {
+    if (!is_record_file(path)) {
+      return;
+    }
+    std::unique_ptr<File> file = open_state_file(path, O_RDWR);
+    // A live voter unlocks the file that it has replaced.
+    if (is_locked_elsewhere(*file, F_OFD_SETLK) ||
+        file->get_inode_number() != find_inode_number(path)) {
+      return;
+    }
+    if (auto contents = read_record_file(*file, path); contents && contents->is_original) {
+      state = std::move(contents->state);
+      lock = std::move(file);
+    }
+  };
+  for (const RecordFile& file : files) {
+    if (!state && file.is_original) {
+      visit_files(file.name, try_claim);
+    }
   }
+  return state;
+}
+
+void RecordStore::write_file(const VoterState& state, std::unique_ptr<File>& lock) const {
+  const AnchoredPath directory = open_state_directory(state_directory_);
+  const AnchoredPath path = directory / format_file_name(state);
+  const AnchoredPath temporary_path = path.append_suffix(".tmp");
+  remove_entry(temporary_path);
+  try {
+    auto file =
+        std::make_unique<File>(temporary_path, O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
+    is_locked_elsewhere(*file, F_OFD_SETLK);
+    const Bytes body = serialize_values(state.record, state.voter_id, state.promised_epoch,
+                                        state.join_checksum, get_file_identity(*file));
+    const Bytes bytes = serialize_values(kRecordFormatVersion, compute_checksum(body), body);
+    file->write_text({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+    file->sync_to_disk();
+    rename_file(temporary_path, path);
+    lock = std::move(file);
+  } catch (const std::system_error&) {
+    remove_entry(temporary_path);
+    throw;
+  }
+  remove_entry(directory / format_file_name(state, /*is_abandoned=*/true));
+  sync_directory(directory);
+}
+
+void RecordStore::abandon_file(const VoterState& state) const {
+  const AnchoredPath directory = open_state_directory(state_directory_);
+  if (const AnchoredPath path = directory / format_file_name(state); has_entry(path)) {
+    rename_file(path, directory / format_file_name(state, /*is_abandoned=*/true));
+  }
+  sync_directory(directory);
+}
+
+void RecordStore::remove_files(
+    std::uint64_t run_id, const std::function<bool(const ReplicatedRecord&)>& is_selected) const {
+  visit_files(format_run_prefix(run_id), [&](const AnchoredPath& path) {
+    if (path.get_path().filename().native().find(kRecordExtension) == std::string::npos) {
+      return;
+    }
+    const std::unique_ptr<File> file = open_state_file(path, O_RDONLY);
+    const auto contents = is_record_file(path) ? read_record_file(*file, path) : std::nullopt;
+    if (!is_locked_elsewhere(*file, F_OFD_GETLK) &&
+        (!contents || is_selected(contents->state.record))) {
+      remove_entry(path);
+    }
+  });
 }
 
 void RecordStore::remove_expired_files() const {
-  std::map<std::string, std::vector<fs::path>> run_files;
-  for (const fs::path& path : list_files("")) {
-    run_files[path.filename().string().substr(0, kRunPrefixSize)].push_back(path);
-  }
-  const auto is_expired = [](const fs::path& path) {
-    std::error_code error;
-    const fs::file_time_type time = fs::last_write_time(path, error);
-    return !error && time + kExpiryAge < fs::file_time_type::clock::now();
+  const auto get_run_prefix = [](const AnchoredPath& path) {
+    return path.get_path().filename().string().substr(0, kNameFieldSize);
   };
-  for (const auto& [prefix, paths] : run_files) {
-    if (!std::ranges::all_of(paths, is_expired)) {
-      continue;
+  std::set<std::string> active_prefixes;
+  visit_files("", [&](const AnchoredPath& path) {
+    if (!has_expired(path)) {
+      active_prefixes.insert(get_run_prefix(path));
     }
-    for (const fs::path& path : paths) {
-      const auto record = read_record_file(path);
-      if (record ? record->is_finished == 0 && record->injected_faults.empty()
-                 : path.extension() != kRecordExtension) {
-        remove_state_file(path);
+  });
+  visit_files("", [&](const AnchoredPath& path) {
+    if (active_prefixes.contains(get_run_prefix(path)) || !has_expired(path)) {
+      return;
+    }
+    if (is_record_file(path)) {
+      const auto file = read_record_file(*open_state_file(path, O_RDONLY), path);
+      if (!file || file->is_locked || !file->state.record.injected_faults.empty() ||
+          !file->state.record.superseded_keys.empty()) {
+        return;
       }
     }
-  }
+    remove_entry(path);
+  });
 }
 
-fs::path RecordStore::get_record_path(const ReplicatedRecord& record) const {
-  return state_directory_ / fmt::format("{}{:016x}-{:016x}-{:016x}{}",
-                                        format_run_prefix(record.key.run_id),
-                                        record.key.directory_id, record.version.fencing_epoch,
-                                        record.version.revision, kRecordExtension);
-}
-
-std::vector<fs::path> RecordStore::list_files(std::string_view prefix) const {
-  std::vector<fs::path> paths;
-  std::error_code error;
-  for (fs::directory_iterator entry(state_directory_, error);
-       !error && entry != fs::directory_iterator(); entry.increment(error)) {
-    const std::string name = entry->path().filename().string();
-    if (name.starts_with(prefix) && is_state_file(name)) {
-      paths.push_back(entry->path());
+void RecordStore::visit_files(std::string_view prefix,
+                              const std::function<void(const AnchoredPath&)>& visit_file) const {
+  const auto log_errors = [](const std::function<void()>& function) {
+    try {
+      function();
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::no_such_file_or_directory) {
+        log_event(fmt::format("cannot use a run's record: {}", error.what()));
+      }
     }
-  }
-  return paths;
+  };
+  log_errors([&] {
+    const AnchoredPath directory = open_state_directory(state_directory_);
+    for (const std::string& name : list_directory(directory)) {
+      if (name.starts_with(prefix) && is_state_file(name)) {
+        log_errors([&] { visit_file(directory / name); });
+      }
+    }
+  });
 }
 
 }  // namespace spray::cluster

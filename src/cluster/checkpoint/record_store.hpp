@@ -1,97 +1,72 @@
 #pragma once
 
-#include <compare>
 #include <cstdint>
-#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
-#include "net/channel/serialization.hpp"
+#include "base/files.hpp"
+#include "cluster/checkpoint/replicated_record.hpp"
 
 namespace spray::cluster {
 
-// The run id, and the directory id of the run's first coordinator. A copy of an output directory
-// under another name has the same run id, but is a separate run.
-struct RecordKey {
-  std::uint64_t run_id = 0;
-  std::uint64_t directory_id = 0;
+inline constexpr std::uint32_t kRecordFormatVersion = 3;  // 0.4.0 wrote 2.
 
-  auto operator<=>(const RecordKey&) const = default;
+// What one voter stores about one run.
+struct VoterState {
+  ReplicatedRecord record;  // Only its key, until the voter has accepted one.
+  std::uint64_t voter_id = 0;
+  std::uint64_t promised_epoch = 0;
+  std::uint64_t join_checksum = 0;  // Of the worker's --join.
 };
 
-// Orders the records of one key. A coordinator chooses one `fencing_epoch`, above every earlier
-// one.
-struct RecordVersion {
-  std::uint64_t fencing_epoch = 0;
-  std::uint64_t revision = 0;
-
-  auto operator<=>(const RecordVersion&) const = default;
+struct RecordFile {
+  VoterState state;
+  std::string name;
+  // Its voter wrote this very file, and has not abandoned it. A copy may be from an old backup.
+  bool is_original = false;
+  bool is_locked = false;  // By a live voter.
 };
 
-// The consecutive coordinators of one output directory on one machine. The directory's lock proves
-// that only the last one runs. Those of an earlier lineage may still run.
-struct CoordinatorLineage {
-  static constexpr std::uint64_t kNoPredecessor = UINT64_MAX;
-
-  std::uint64_t first_epoch = 0;
-  std::uint64_t machine_id = 0;
-  // The most workers that held its epoch at once, and so refuse every earlier lineage.
-  std::uint64_t fenced_worker_count = 0;
-};
-
-// What a coordinator stores on its workers, so that another one can take the run over. Later
-// releases read every member but `progress`; a change needs a new kRecordFormatVersion.
-struct ReplicatedRecord {
-  RecordKey key;
-  RecordVersion version;
-  std::uint64_t scenario_checksum = 0;
-  std::string role;  // Empty for `spray run`. Otherwise "control", "sweep" or a sweep's run name.
-  std::vector<std::uint64_t> directory_ids;  // Checksums of its coordinators' directory names.
-  std::uint32_t voter_count = 0;             // The most workers that were connected at once.
-  std::uint32_t is_finished = 0;  // 1: a tombstone, which outdates the records that remain.
-  std::vector<std::string> injected_faults;  // See store::encode_fault.
-  std::uint64_t build_id = 0;
-  Bytes progress;              // A ReplicatedProgress, for `build_id` only.
-  CoordinatorLineage lineage;  // Since format version 2.
-
-  template <typename Archive>
-  void visit_state(Archive& archive) {
-    archive(key, version, scenario_checksum, role, directory_ids, voter_count, is_finished,
-            injected_faults, build_id, progress, lineage);
-  }
-};
-
-inline constexpr std::uint32_t kRecordFormatVersion = 2;
-
-// The records in a state directory, which workers and runs may share. Each version is a file of its
-// own, so a writer needs no lock and cannot overwrite a later version.
+// The record files in a state directory, which workers and runs may share. Each has one writer,
+// which holds its lock.
 class RecordStore {
  public:
-  explicit RecordStore(std::filesystem::path state_directory)
+  explicit RecordStore(AnchoredPath state_directory)
       : state_directory_(std::move(state_directory)) {}
 
-  // Returns whether the record is on disk.
-  [[nodiscard]] bool write_record(const ReplicatedRecord& record) const;
+  // These omit the damaged files, and those of a later format.
+  [[nodiscard]] std::vector<RecordFile> read_files() const { return read_files(""); }
+  [[nodiscard]] std::vector<RecordFile> read_files(const RecordKey& key) const;
 
-  // Omits the damaged ones, and those of a later format.
-  [[nodiscard]] std::vector<ReplicatedRecord> read_records() const;
-  [[nodiscard]] std::vector<ReplicatedRecord> read_records(std::uint64_t run_id) const;
+  // Locks the newest original of `key` that has no live voter, and returns its state. `lock` is
+  // then the open file.
+  [[nodiscard]] std::optional<VoterState> claim_file(const RecordKey& key,
+                                                     std::unique_ptr<File>& lock) const;
 
-  void remove_record(const ReplicatedRecord& record) const;
+  // These return once the change is on disk, and throw std::system_error.
+  void write_file(const VoterState& state, std::unique_ptr<File>& lock) const;
+  // Keeps the file's record, but lets no process claim it. Needs no free space.
+  void abandon_file(const VoterState& state) const;
 
-  // Keeps the tombstones.
-  void remove_run_records(std::uint64_t run_id) const;
+  // Removes the selected records of `run_id` and its temporary files, unless they are locked.
+  void remove_files(std::uint64_t run_id,
+                    const std::function<bool(const ReplicatedRecord&)>& is_selected) const;
 
-  // Removes the files of each run that has written none for 30 days, except for tombstones and
-  // for a record with injected faults, which cannot be recomputed.
+  // Removes the files of each run that has written none for 30 days, except for the records that
+  // have injected faults or supersede others.
   void remove_expired_files() const;
 
  private:
-  [[nodiscard]] std::filesystem::path get_record_path(const ReplicatedRecord& record) const;
-  [[nodiscard]] std::vector<std::filesystem::path> list_files(std::string_view prefix) const;
+  [[nodiscard]] std::vector<RecordFile> read_files(std::string_view prefix) const;
+  // Calls `visit_file` for each file of spray's whose name has `prefix`. Logs errors.
+  void visit_files(std::string_view prefix,
+                   const std::function<void(const AnchoredPath&)>& visit_file) const;
 
-  std::filesystem::path state_directory_;
+  AnchoredPath state_directory_;
 };
 
 }  // namespace spray::cluster

@@ -57,7 +57,7 @@ AnchoredPath open_state_directory(const AnchoredPath& path) {
   return directory;
 }
 
-std::vector<std::byte> read_state_file(const AnchoredPath& path) {
+std::unique_ptr<File> open_state_file(const AnchoredPath& path, int flags) {
   const auto is_own_file = [](const struct stat& status) { return status.st_uid == geteuid(); };
   struct stat status {};
   // Before the open, which another user's FIFO would block.
@@ -65,10 +65,10 @@ std::vector<std::byte> read_state_file(const AnchoredPath& path) {
                          AT_SYMLINK_NOFOLLOW) != 0 ||
                      is_own_file(status),
                  path, "belongs to another user");
-  const File file(path, O_RDONLY | O_NOFOLLOW);
-  require_access(fstat(file.get_descriptor(), &status) == 0 && is_own_file(status), path,
+  auto file = std::make_unique<File>(path, flags | O_NOFOLLOW);
+  require_access(fstat(file->get_descriptor(), &status) == 0 && is_own_file(status), path,
                  "belongs to another user");
-  return file.read_to_end();
+  return file;
 }
 
 void check_state_directory(const AnchoredPath& path) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <cstddef>
-#include <vector>
+#include <memory>
 
 #include "base/files.hpp"
 
@@ -13,8 +12,8 @@ namespace spray::cluster {
 // directory must be this user's, and each parent and link in `path` this user's or root's.
 AnchoredPath open_state_directory(const AnchoredPath& path);
 
-// Reads a file only if it is this user's. The directory may be sticky, or writable by its group.
-std::vector<std::byte> read_state_file(const AnchoredPath& path);
+// Opens a file only if it is this user's. The directory may be sticky, or writable by its group.
+std::unique_ptr<File> open_state_file(const AnchoredPath& path, int flags);
 
 // Throws InputError if a worker could never store anything in `path`. Only logs a full disk or an
 // I/O error, which may pass.

@@ -62,9 +62,17 @@ Contact find_coordinator(const std::string& run, const std::string& secret) {
 std::string ask_coordinator(const Contact& contact, const CoordinatorRequest& request) {
   Network network(make_credentials(contact.secret));
   ClientReply reply;
-  deserialize_values(send_request(network, contact.address, Liveness{}, encode_message(request),
-                                  Clock::time_point::max(), {}),
-                     reply);
+  try {
+    deserialize_values(send_request(network, contact.address, Liveness{}, encode_message(request),
+                                    Clock::time_point::max(), {}),
+                       reply);
+  } catch (const RunError& error) {
+    if (!std::holds_alternative<InjectRequest>(request)) {
+      throw;
+    }
+    throw RunError(fmt::format(
+        "{}; the run may have the fault, and its scenario.toml then lists it", error.what()));
+  }
   if (reply.kind == ReplyKind::kInputError) {
     throw InputError(reply.text);
   }
@@ -120,6 +128,11 @@ std::string query_status(const std::string& run, const std::string& secret) {
 std::string inject_fault(const std::string& run, const std::string& secret,
                          const std::vector<std::string>& assignments) {
   const Contact contact = find_coordinator(run, secret);
+  try {  // A failure to connect can then say that nothing has changed.
+    ask_coordinator(contact, StatusRequest{contact.coordinator_id});
+  } catch (const RunError& error) {
+    throw RunError(fmt::format("the fault was not injected: {}", error.what()));
+  }
   return ask_coordinator(contact, InjectRequest{assignments, contact.coordinator_id});
 }
 

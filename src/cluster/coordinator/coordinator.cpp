@@ -26,6 +26,11 @@ namespace {
 
 constexpr Milliseconds kTickInterval{20};
 
+// How long a coordinator without a majority waits after the last join, if further waiting is
+// futile. Its exit frees its workers for the coordinator that has the others.
+constexpr int kElectionLimitInTimeouts = 10;
+constexpr Milliseconds kMinElectionLimit{20'000};
+
 // Estimates of a step's compressed results, which the coordinator holds in memory.
 constexpr std::uint64_t kLeafBytesPerResultByte = 8;
 constexpr std::uint64_t kMaxResultSize = std::uint64_t{512} << 20;
@@ -33,9 +38,8 @@ constexpr std::uint64_t kMaxResultSize = std::uint64_t{512} << 20;
 ReplicationOptions make_replication_options(const CoordinatorOptions& options,
                                             const std::filesystem::path& directory) {
   ReplicationOptions replication;
-  replication.resumes = options.resumes;
-  replication.expected_voter_count = options.count_remote_workers();
-  replication.worker_timeout = options.worker_timeout;
+  replication.consensus = {options.count_remote_workers(), options.resumes,
+                           options.is_single_coordinator, options.worker_timeout};
   // The directory id covers the name that the user gave to --output.
   if (options.worker_group != nullptr) {
     replication.role = directory.filename();
@@ -169,9 +173,8 @@ class Coordinator {
       return true;
     }
     driver_->stop_epoch();
-    replication_->request_finishing_quorum();
     const auto is_waiting = [this] {
-      return directory_->is_finished() && !replication_->has_finishing_quorum();
+      return directory_->is_finished() && !replication_->seal_run() && directory_->is_finished();
     };
     const std::string problem =
         "too few workers answer, and the others may follow a coordinator that has "
@@ -181,23 +184,26 @@ class Coordinator {
       const Clock::duration duration = Clock::now() - start_time;
       if ((options_.interrupt_flag != nullptr && *options_.interrupt_flag) ||
           duration >= std::max(options_.join_timeout, options_.worker_timeout)) {
-        throw RunError(problem +
-                       "; to finish without them, pass --resume with a lower "
-                       "--expect-workers");
+        throw RunError(fmt::format("{}; {}", problem, kMissingQuorumRemedy));
       }
       if (duration >= options_.worker_timeout && !std::exchange(has_logged, true)) {
         log_event(problem + "; waiting for --join-timeout");
       }
       replication_->handle_tick(Clock::now());
     }
+    start_local_workers_once();
     return directory_->is_finished();
+  }
+
+  void start_local_workers_once() {
+    if (!directory_->is_finished() && !std::exchange(has_started_local_workers_, true)) {
+      start_local_workers(options_, directory_->get_path(), address_, secret_, local_workers_);
+    }
   }
 
   void start_accepting_workers() {
     publish_contact(options_, directory_->get_path(), address_, secret_);
-    if (!directory_->is_finished()) {
-      start_local_workers(options_, directory_->get_path(), address_, secret_, local_workers_);
-    }
+    start_local_workers_once();
     if (!options_.is_self_contained() && options_.worker_group == nullptr) {
       const std::uint64_t size =
           std::min({driver_->get_planner().sum_leaf_memory_sizes() / kLeafBytesPerResultByte,
@@ -271,14 +277,23 @@ class Coordinator {
     }
     const WorkerRecord& worker = membership_.add_worker(request, channel);
     if (is_ending_) {
+      if (directory_->get_earlier_failure_count()) {
+        if (auto record = make_missing_end_record(*directory_, request.records)) {
+          channel->send_message(encode_message<Order>(StoreRecord{std::move(*record)}));
+        }
+      }
       send_final_orders(channel);
       return;
     }
     send_welcome(worker);
+    if (options_.control_run_id != 0) {  // The worker may have missed the end of that run.
+      channel->send_message(encode_message<Order>(RemoveRunImages{options_.control_run_id}));
+    }
     const bool may_be_local = options_.local_worker_count != 0 || options_.worker_group != nullptr;
     if (replication_ && !(may_be_local && is_local_worker(request.worker))) {
       replication_->handle_join(request, channel, request.worker.machine_id != machine_id_);
     }
+    election_duration_ = {};
     start_policy_.handle_join(membership_.get_connected_count());
     max_worker_count_ = std::max(max_worker_count_, membership_.get_connected_count());
     if (has_started()) {
@@ -461,20 +476,27 @@ class Coordinator {
     if (membership_.get_connected_count() == 0) {
       return true;  // The attempt fails.
     }
-    if (is_complete || replication_->has_read_quorum()) {
-      return replication_->take_over_run();
+    const bool has_taken_over = replication_->take_over_run();
+    const RecordConsensus& consensus = replication_->get_consensus();
+    if (consensus.is_elected() || replication_->awaits_replies()) {
+      return has_taken_over;
     }
     const std::string problem = fmt::format(
-        "only {} of {} workers are connected, and the others may hold faults that were injected "
-        "into this run",
-        membership_.get_connected_count(), options_.expected_worker_count);
-    if (is_last_attempt) {
-      throw RunError(fmt::format(
-          "--join-timeout of {:g} s has passed; {}; to continue without them, pass --resume "
-          "--expect-workers {}",
-          Seconds(options_.join_timeout).count(), problem, membership_.get_connected_count()));
+        "only {} are connected, and the others may hold faults that were injected into this run",
+        consensus.describe_connected_voters());
+    election_duration_ += kTickInterval;
+    const Milliseconds limit =
+        std::min(std::max(options_.join_timeout, options_.worker_timeout),
+                 std::max(kElectionLimitInTimeouts * options_.worker_timeout, kMinElectionLimit));
+    if (consensus.is_waiting_futile() && election_duration_ >= limit) {
+      throw FencedError(fmt::format("{}; {}", problem, kMissingQuorumRemedy));
     }
-    if (!std::exchange(has_logged_missing_quorum_, true)) {
+    if (is_last_attempt && !is_complete) {
+      throw RunError(fmt::format("--join-timeout of {:g} s has passed; {}; {}",
+                                 Seconds(options_.join_timeout).count(), problem,
+                                 kMissingQuorumRemedy));
+    }
+    if (election_duration_ > kTickInterval && !std::exchange(has_logged_missing_quorum_, true)) {
       log_event(problem + "; waiting for a majority");
     }
     return false;
@@ -508,9 +530,9 @@ class Coordinator {
       return;
     }
     local_workers_.stop_workers();
+    run_tasks_while([this] { return replication_ && replication_->awaits_replies(); },
+                    error.empty() ? options_.worker_timeout : options_.worker_timeout / 2);
     if (is_fenced_ || (!error.empty() && options_.expects_successor())) {
-      run_tasks_while([this] { return replication_ && replication_->awaits_replies(); },
-                      options_.worker_timeout / 2);
       return;
     }
     final_orders_ = list_final_orders(error);
@@ -534,9 +556,7 @@ class Coordinator {
     }
     std::vector<Order> orders{RemoveRunImages{directory_->get_record().run_id}};
     if (replication_) {
-      for (const std::uint64_t run_id : replication_->get_merged_run_ids()) {
-        orders.emplace_back(RemoveRunImages{run_id});
-      }
+      std::ranges::move(replication_->list_final_orders(), std::back_inserter(orders));
     }
     orders.push_back(options_.is_control ? Order{LeaveRun{}} : Order{EndRun{}});
     return orders;
@@ -576,9 +596,11 @@ class Coordinator {
   std::jthread prefault_thread_;
 
   Clock::time_point next_tick_time_;
+  Milliseconds election_duration_{0};  // In ticks since the last join.
   std::size_t max_worker_count_ = 0;
   bool is_interrupted_ = false;
   bool is_fenced_ = false;
+  bool has_started_local_workers_ = false;
   bool has_logged_missing_quorum_ = false;
   bool is_ending_ = false;
   std::vector<Order> final_orders_;  // Set once `is_ending_`.

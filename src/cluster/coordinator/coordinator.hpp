@@ -24,6 +24,7 @@ struct CoordinatorOptions {
   OpenMode open_mode = OpenMode::kCreate;
   // The user has passed --resume, so an empty directory continues the run that the workers hold.
   bool resumes = false;
+  bool is_single_coordinator = false;  // See ConsensusOptions.
   // Workers on other machines may join, and keep the run's record.
   bool replicates_record = false;
   // Optional: returns the output directory instead. Is called once the address is bound.
@@ -50,6 +51,7 @@ struct CoordinatorOptions {
   // A control run refuses injected faults, and its workers join again once it has finished.
   bool is_control = false;
   const report::ControlResults* control = nullptr;  // Optional: the results of that run.
+  std::uint64_t control_run_id = 0;
 
   [[nodiscard]] bool is_self_contained() const {
     return local_worker_count >= expected_worker_count;

@@ -1,14 +1,12 @@
 #include "cluster/coordinator/record_survey.hpp"
 
 #include <algorithm>
-#include <functional>
 #include <optional>
 #include <tuple>
 
 #include "net/channel/authentication.hpp"
 
 namespace spray::cluster {
-namespace {
 
 // Above `previous_epoch`, which is all that safety needs. The wall clock, in microseconds, also
 // orders coordinators that share no worker, and the random part separates simultaneous ones.
@@ -19,8 +17,6 @@ std::uint64_t draw_fencing_epoch(std::uint64_t previous_epoch) {
   return std::max(previous_epoch + 1, static_cast<std::uint64_t>(time.count())) +
          generate_id() % kMaxRandomOffset;
 }
-
-}  // namespace
 
 FencedError::FencedError()
     : RunError(
@@ -35,128 +31,133 @@ std::uint64_t compute_directory_id(const std::filesystem::path& directory) {
   return compute_checksum(serialize_values(path.filename().string()));
 }
 
-// Unrelated runs of one scenario may share a state directory, so a record from the disk counts only
-// for a directory of the same name. A worker that has it in memory is waiting for its coordinator.
-bool RecordQuery::matches_copy(const RecordCopy& copy) const {
-  const ReplicatedRecord& record = copy.record;
-  return record.role == role &&
-         (record.key.run_id == run_id ||
-          (is_directory_lost && record.scenario_checksum == scenario_checksum)) &&
-         (copy.is_from_memory != 0 || std::ranges::count(record.directory_ids, directory_id) != 0);
-}
-
 void RecordSurvey::add_worker(std::uint64_t worker_id, std::span<const RecordCopy> copies) {
-  std::map<RecordKey, bool>& keys = voters_[worker_id] = {};
-  for (const RecordCopy& copy : copies) {
-    if (copy.record.role == query_.role) {
-      keys[copy.record.key] |= copy.is_from_memory != 0;
-      records_[copy.record.key].try_emplace(copy.record.version, copy.record);
+  worker_ids_.insert(worker_id);
+  for (const auto& [record, source] : copies) {
+    if (record.role != query_.role || (record.key.run_id != query_.run_id &&
+                                       record.scenario_checksum != query_.scenario_checksum)) {
+      continue;
     }
-    if (query_.matches_copy(copy)) {
-      matching_keys_.insert(copy.record.key);
+    add_record(record);
+    Run& run = runs_.at(record.key);
+    run.is_locked |= source == RecordSource::kOtherRun;
+    if (source == RecordSource::kMemory) {
+      run.waiting_worker_ids.insert(worker_id);
     }
   }
 }
 
-std::size_t RecordSurvey::count_holders(const RecordKey& key, bool is_from_memory) const {
-  return std::ranges::count_if(voters_, [&](const auto& voter) {
-    const auto entry = voter.second.find(key);
-    return entry != voter.second.end() && entry->second == is_from_memory;
-  });
+void RecordSurvey::add_record(const ReplicatedRecord& record) {
+  Run& run = runs_[record.key];
+  // The output directory's copy of a version has no progress.
+  if (const auto [entry, is_new] = run.records.try_emplace(record.version, record);
+      !is_new && entry->second.progress.empty()) {
+    entry->second.progress = record.progress;
+  }
+  run.has_directory_name |= std::ranges::count(record.directory_ids, query_.directory_id) != 0;
 }
 
-std::vector<ReplicatedRecord> RecordSurvey::select_records() const {
-  RecordVersion finished_version;
-  for (const RecordKey& key : matching_keys_) {
-    if (const ReplicatedRecord& newest = records_.at(key).rbegin()->second;
-        newest.is_finished != 0) {
-      finished_version = std::max(finished_version, newest.version);
-    }
-  }
-  std::optional<std::tuple<bool, std::size_t, RecordVersion, RecordKey>> best_priority;
-  for (const RecordKey& key : matching_keys_) {
-    const ReplicatedRecord& newest = records_.at(key).rbegin()->second;
-    const bool is_own_run = key.run_id == query_.run_id;
-    const std::size_t waiting_count = count_holders(key, /*is_from_memory=*/true);
-    const bool is_unfinished =
-        newest.is_finished == 0 && (waiting_count != 0 || newest.version > finished_version);
-    const std::tuple priority(is_own_run, waiting_count, newest.version, key);
-    if ((is_own_run || is_unfinished) && priority > best_priority) {
-      best_priority = priority;
-    }
-  }
-  std::vector<ReplicatedRecord> records;
-  if (best_priority) {
-    for (const auto& [version, record] : records_.at(std::get<RecordKey>(*best_priority))) {
-      records.insert(records.begin(), record);
+std::vector<const ReplicatedRecord*> RecordSurvey::list_records(const RecordKey& key) const {
+  std::vector<const ReplicatedRecord*> records;
+  if (const auto run = runs_.find(key); run != runs_.end()) {
+    for (const auto& [version, record] : run->second.records) {
+      records.push_back(&record);
     }
   }
   return records;
 }
 
-bool RecordSurvey::has_read_quorum(std::uint32_t expected_worker_count) const {
-  const std::vector<ReplicatedRecord> records = select_records();
-  if (records.empty()) {
-    return 2 * (2 * voters_.size() / 3) > expected_worker_count;
-  }
-  const ReplicatedRecord& record = records.front();
-  const std::size_t vote_count =
-      count_holders(record.key, true) + 2 * count_holders(record.key, false) / 3;
-  // A coordinator that had fewer workers than expected may have confirmed on half of the latter.
-  return record.voter_count >= expected_worker_count ? 2 * vote_count >= record.voter_count
-                                                     : 2 * vote_count > expected_worker_count;
+bool RecordSurvey::has_ended(const RecordKey& key) const {
+  const std::vector<const ReplicatedRecord*> records = list_records(key);
+  return std::ranges::any_of(records, [&](const ReplicatedRecord* record) {
+    return record->stage == RunStage::kEnded && records.front()->stage != RunStage::kOpen &&
+           records.front()->injected_faults == record->injected_faults;
+  });
 }
 
-bool RecordSurvey::has_abandoned_faults(const RecordKey& own_key) const {
-  RecordVersion abandoned_version;
-  RecordVersion finished_version;
-  for (const auto& [key, versions] : records_) {
-    const ReplicatedRecord& newest = versions.rbegin()->second;
-    if (key == own_key || newest.scenario_checksum != query_.scenario_checksum ||
-        std::ranges::count(newest.directory_ids, query_.directory_id) == 0) {
-      continue;
-    }
-    if (newest.is_finished != 0) {
-      finished_version = std::max(finished_version, newest.version);
-    } else if (!newest.injected_faults.empty()) {
-      abandoned_version = std::max(abandoned_version, newest.version);
-    }
-  }
-  return abandoned_version > finished_version;
+// A run that was resumed after its successor's last start is current again.
+bool RecordSurvey::is_superseded(const ReplicatedRecord& record) const {
+  return std::ranges::any_of(runs_, [&](const auto& entry) {
+    const ReplicatedRecord& other = entry.second.get_newest();
+    return entry.second.is_match() && other.version.fencing_epoch > record.version.fencing_epoch &&
+           (std::ranges::count(other.superseded_keys, record.key) != 0 ||
+            (record.start_epoch == 0 &&
+             std::ranges::count(other.superseded_keys, kAnyLegacyKey) != 0));
+  });
 }
 
-ReplicatedRecord RecordSurvey::make_successor_record(std::uint64_t stored_epoch,
-                                                     std::uint64_t machine_id) const {
-  const std::vector<ReplicatedRecord> records = select_records();
+std::vector<RecordKey> RecordSurvey::list_unfinished_keys() const {
+  std::vector<RecordKey> keys;
+  for (const auto& [key, run] : runs_) {
+    if (run.is_match() && !run.is_concurrent() && !has_ended(key) &&
+        !is_superseded(run.get_newest())) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+std::vector<RecordKey> RecordSurvey::list_concurrent_keys() const {
+  std::vector<RecordKey> keys;
+  for (const auto& [key, run] : runs_) {
+    if (run.is_match() && run.is_concurrent()) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+RecordKey RecordSurvey::select_key() const {
+  std::tuple<bool, bool, RecordVersion, RecordKey> best_priority{
+      false, false, {}, {query_.run_id, query_.directory_id}};
+  const auto consider_run = [&](const RecordKey& key, bool is_own_run) {
+    const Run& run = runs_.at(key);
+    const bool is_awaited = 2 * run.waiting_worker_ids.size() > worker_ids_.size();
+    best_priority =
+        std::max(best_priority, {is_own_run, is_awaited, run.get_newest().version, key});
+  };
+  for (const auto& [key, run] : runs_) {
+    if (key.run_id == query_.run_id && run.is_match() &&
+        (!query_.is_directory_lost || run.get_newest().is_established != 0)) {
+      consider_run(key, /*is_own_run=*/true);
+    }
+  }
+  if (query_.is_directory_lost) {
+    for (const RecordKey& key : list_unfinished_keys()) {
+      consider_run(key, /*is_own_run=*/false);
+    }
+  }
+  return std::get<RecordKey>(best_priority);
+}
+
+std::uint64_t RecordSurvey::get_max_epoch() const {
+  std::uint64_t epoch = 0;
+  for (const auto& [key, run] : runs_) {
+    epoch = std::max(epoch, run.get_newest().version.fencing_epoch);
+  }
+  return epoch;
+}
+
+ReplicatedRecord RecordSurvey::make_successor_record(const RecordKey& key,
+                                                     std::uint64_t fencing_epoch) const {
   ReplicatedRecord record;
-  record.key = {query_.run_id, query_.directory_id};
-  record.scenario_checksum = query_.scenario_checksum;
-  record.role = query_.role;
-  record.build_id = get_build_id();
-  if (!records.empty()) {
-    record.key = records.front().key;
-    record.directory_ids = records.front().directory_ids;
-    record.voter_count = records.front().voter_count;
+  if (const auto run = runs_.find(key); run != runs_.end()) {
+    record = run->second.get_newest();
+    record.stage = has_ended(key) ? RunStage::kEnded : record.stage;
+    record.progress.clear();
+  } else {
+    record.key = key;
+    record.role = query_.role;
+    record.adopts_records = query_.is_directory_lost ? 1 : 0;
   }
+  record.version = {fencing_epoch, 0};
+  record.start_epoch = record.start_epoch == 0 ? fencing_epoch : record.start_epoch;
+  record.scenario_checksum = query_.scenario_checksum;
+  record.build_id = get_build_id();
   if (std::ranges::count(record.directory_ids, query_.directory_id) == 0) {
     record.directory_ids.push_back(query_.directory_id);
   }
-  const std::uint64_t newest_epoch = records.empty() ? 0 : records.front().version.fencing_epoch;
-  record.version.fencing_epoch = draw_fencing_epoch(std::max(stored_epoch, newest_epoch));
-  record.lineage = {record.version.fencing_epoch, machine_id, 0};
-  if (records.empty()) {
-    record.lineage.fenced_worker_count = CoordinatorLineage::kNoPredecessor;
-  } else if (newest_epoch == stored_epoch && records.front().lineage.machine_id == machine_id &&
-             std::ranges::none_of(records, std::bind_front(is_rival_record, records.front()))) {
-    record.lineage = records.front().lineage;
-  }
   return record;
-}
-
-bool is_rival_record(const ReplicatedRecord& own_record, const ReplicatedRecord& record) {
-  return record.key == own_record.key &&
-         record.lineage.first_epoch != own_record.lineage.first_epoch &&
-         record.version.fencing_epoch > own_record.lineage.first_epoch;
 }
 
 void require_latest_epoch(const ReplicatedRecord& own_record, const RecordKey& key,

@@ -13,14 +13,19 @@
 
 namespace spray::cluster {
 
-// Another coordinator has taken the workers over. They must not be told that the run has ended.
+// Another coordinator has taken the workers over, or may have. They must not be told that the run
+// has ended.
 class FencedError : public RunError {
  public:
   FencedError();
+  using RunError::RunError;
 };
 
 // A checksum of the name of `directory`, whose parent may differ on another machine.
 std::uint64_t compute_directory_id(const std::filesystem::path& directory);
+
+// Above `previous_epoch`, and unique.
+std::uint64_t draw_fencing_epoch(std::uint64_t previous_epoch);
 
 // Describes a coordinator's run, in order to find its records.
 struct RecordQuery {
@@ -28,12 +33,10 @@ struct RecordQuery {
   std::uint64_t directory_id = 0;
   std::uint64_t scenario_checksum = 0;
   std::string role;
-  bool is_directory_lost = false;  // --resume in an empty directory: `run_id` is a new one.
-
-  [[nodiscard]] bool matches_copy(const RecordCopy& copy) const;
+  bool is_directory_lost = false;  // --resume in a directory that no voter has accepted a run of.
 };
 
-// The records that the workers of a starting coordinator hold for its run. It does no I/O.
+// Decides which of the runs in the workers' records a coordinator continues. It does no I/O.
 class RecordSurvey {
  public:
   explicit RecordSurvey(RecordQuery query) : query_(std::move(query)) {}
@@ -41,41 +44,53 @@ class RecordSurvey {
   [[nodiscard]] const RecordQuery& get_query() const { return query_; }
 
   void add_worker(std::uint64_t worker_id, std::span<const RecordCopy> copies);
-  // Its records still count, but not its vote.
-  void remove_worker(std::uint64_t worker_id) { voters_.erase(worker_id); }
+  // Another version of a record that a worker has offered.
+  void add_record(const ReplicatedRecord& record);
 
-  // Newest first, and all with one key. Empty if the workers hold no record of the run. A lost
-  // directory continues neither a finished run, nor an abandoned one that is older than that.
-  [[nodiscard]] std::vector<ReplicatedRecord> select_records() const;
+  // The versions of `key`, newest first.
+  [[nodiscard]] std::vector<const ReplicatedRecord*> list_records(const RecordKey& key) const;
 
-  // A confirmed fault is on a majority of the workers that its coordinator had, so half of those
-  // have it. A restarted worker may have an old or empty disk, so three of those count as two
-  // votes.
-  [[nodiscard]] bool has_read_quorum(std::uint32_t expected_worker_count) const;
+  // That of the directory's own run, or of the one that a lost directory continues. If there is
+  // none, it is a new key without records.
+  [[nodiscard]] RecordKey select_key() const;
 
-  // Whether an unfinished run other than `own_key`, with this scenario and directory name, has left
-  // injected faults on a worker, and no tombstone outdates it.
-  [[nodiscard]] bool has_abandoned_faults(const RecordKey& own_key) const;
+  // The runs with this scenario and name that are neither ended, superseded nor concurrent.
+  [[nodiscard]] std::vector<RecordKey> list_unfinished_keys() const;
+  // Those with this scenario and name whose live workers serve another address.
+  [[nodiscard]] std::vector<RecordKey> list_concurrent_keys() const;
 
-  // The first record of this coordinator: that of the run with a higher fencing epoch than
-  // `stored_epoch` and every record's, and without faults and progress. It continues the lineage if
-  // the newest record has `stored_epoch`, and is from the machine with `machine_id`.
-  [[nodiscard]] ReplicatedRecord make_successor_record(std::uint64_t stored_epoch,
-                                                       std::uint64_t machine_id) const;
+  // Whether some coordinator has written the results of the newest record of `key`.
+  [[nodiscard]] bool has_ended(const RecordKey& key) const;
+
+  // The highest in any record of this scenario and name.
+  [[nodiscard]] std::uint64_t get_max_epoch() const;
+
+  // The newest record of `key`, or that of a new run, for this directory and `fencing_epoch`, and
+  // without progress.
+  [[nodiscard]] ReplicatedRecord make_successor_record(const RecordKey& key,
+                                                       std::uint64_t fencing_epoch) const;
 
  private:
-  // The connected workers that hold a record with `key`, either from memory or not.
-  [[nodiscard]] std::size_t count_holders(const RecordKey& key, bool is_from_memory) const;
+  struct Run {
+    std::map<RecordVersion, ReplicatedRecord, std::greater<>> records;
+    std::set<std::uint64_t> waiting_worker_ids;  // They have it in memory.
+    bool has_directory_name = false;
+    bool is_locked = false;  // By a worker with another --join.
+
+    [[nodiscard]] const ReplicatedRecord& get_newest() const { return records.begin()->second; }
+    // Unrelated runs of one scenario may share a state directory.
+    [[nodiscard]] bool is_match() const {
+      return has_directory_name || !waiting_worker_ids.empty();
+    }
+    [[nodiscard]] bool is_concurrent() const { return is_locked && waiting_worker_ids.empty(); }
+  };
+
+  [[nodiscard]] bool is_superseded(const ReplicatedRecord& record) const;
 
   RecordQuery query_;
-  std::map<RecordKey, std::map<RecordVersion, ReplicatedRecord>> records_;
-  std::set<RecordKey> matching_keys_;
-  // By worker id and key: whether the worker has the record in memory.
-  std::map<std::uint64_t, std::map<RecordKey, bool>> voters_;
+  std::map<RecordKey, Run> runs_;
+  std::set<std::uint64_t> worker_ids_;
 };
-
-// Whether the writer of `record` has taken workers from the lineage of `own_record`.
-bool is_rival_record(const ReplicatedRecord& own_record, const ReplicatedRecord& record);
 
 // Throws FencedError if `fencing_epoch` is that of a successor of the writer of `own_record`.
 void require_latest_epoch(const ReplicatedRecord& own_record, const RecordKey& key,

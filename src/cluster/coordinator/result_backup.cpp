@@ -11,13 +11,44 @@
 namespace spray::cluster {
 namespace {
 
-// Above the sequence of every checkpoint, so that only the end of the run removes a segment.
-constexpr std::uint64_t kFirstSegmentSequence = std::uint64_t{1} << 63;
-
 // A segment delays the orders behind it on its holders' connections.
 constexpr std::uint64_t kSegmentSize = std::uint64_t{8} << 20;
 
+// The rate at which a resume sends earlier segments, in bytes per second.
+constexpr double kResendRate = 50e6;
+constexpr Milliseconds kResendBurstDuration{20};
+
 }  // namespace
+
+ResultBackup::ResultBackup(RunDirectory& directory, Membership& membership,
+                           const RecordPublisher& publisher)
+    : directory_(directory),
+      membership_(membership),
+      publisher_(publisher),
+      files_(directory.get_local_state_directory()),
+      relay_(membership) {
+  directory_.set_save_handler([this] { flush_segment(); });
+}
+
+void ResultBackup::discard_segments() {
+  buffer_.clear();
+  unsent_segments_.clear();
+  files_.retain_segments({});
+}
+
+void ResultBackup::handle_tick(Clock::time_point now) {
+  relay_.handle_tick(now);
+  for (Clock::time_point time = std::max(next_send_time_, now);
+       next_send_time_ <= now && !unsent_segments_.empty() && !publisher_.get_voters().empty();
+       unsent_segments_.pop_back()) {
+    if (Bytes contents = files_.read_segment(unsent_segments_.back()); !contents.empty()) {
+      time += std::chrono::duration_cast<Clock::duration>(
+          Seconds(static_cast<double>(contents.size()) / kResendRate));
+      send_segment(unsent_segments_.back().id, std::move(contents));
+    }
+    next_send_time_ = time - kResendBurstDuration;
+  }
+}
 
 void ResultBackup::start_restore(std::vector<ResultSegment> segments) {
   segments_ = std::move(segments);
@@ -25,6 +56,16 @@ void ResultBackup::start_restore(std::vector<ResultSegment> segments) {
   buffer_.clear();
   is_restoring_ = true;
   const std::uint32_t finished_count = directory_.get_writer().get_finished_step_count();
+  if (std::vector<ResultSegment> own_segments =
+          files_.list_segments(directory_.get_record().run_id, finished_count);
+      !own_segments.empty() && (segments_.empty() || own_segments.back().finished_step_count >=
+                                                         segments_.back().finished_step_count)) {
+    segments_ = std::move(own_segments);
+    std::ranges::copy_if(segments_, std::back_inserter(unsent_segments_), [&](const auto& segment) {
+      return membership_.get_image_storages(segment.id).empty();
+    });
+  }
+  files_.retain_segments(segments_);
   const auto is_committed = [=](const ResultSegment& segment) {
     return segment.finished_step_count <= finished_count;
   };
@@ -57,6 +98,7 @@ void ResultBackup::handle_segment(const RelayedImage& reply) {
     end_restore();
     return;
   }
+  files_.write_segment(segments_[restored_segment_count_], reply.image);
   std::vector<StepResult> results;
   deserialize_values(reply.image, results);
   std::ranges::move(results, std::back_inserter(buffer_));
@@ -84,6 +126,7 @@ void ResultBackup::end_restore() {
   while (!segments_.empty() && is_partial_segment(segments_.size() - 1)) {
     segments_.pop_back();
   }
+  files_.retain_segments(segments_);
   buffer_.clear();
   buffer_size_ = 0;
   step_count_ = segments_.empty() ? 0 : segments_.back().finished_step_count;
@@ -126,25 +169,32 @@ void ResultBackup::flush_segment() {
   buffer_size_ = 0;
   const ImageId id{directory_.get_record().run_id, kFirstSegmentSequence + segments_.size(),
                    compute_checksum(contents)};
+  segments_.push_back({id, step_count_});
+  if (!publisher_.get_voters().empty()) {
+    files_.write_segment(segments_.back(), contents);
+  }
+  send_segment(id, std::move(contents));
+}
+
+void ResultBackup::send_segment(const ImageId& id, Bytes contents) const {
   const auto message =
       std::make_shared<const Bytes>(encode_message<Order>(StoreResults{id, std::move(contents)}));
-  for (const RecordVoter* holder : choose_holders()) {
+  for (const RecordVoter* holder : choose_holders(id)) {
     holder->channel->send_shared_message(message);
   }
-  segments_.push_back({id, step_count_});
 }
 
 // Two voters in turn: off the coordinator's machine, and as far apart as possible.
-std::vector<const RecordVoter*> ResultBackup::choose_holders() const {
+std::vector<const RecordVoter*> ResultBackup::choose_holders(const ImageId& id) const {
   std::vector<const RecordVoter*> voters;
-  for (const auto& [id, voter] : publisher_.get_voters()) {
+  for (const auto& [worker_id, voter] : publisher_.get_voters()) {
     voters.push_back(&voter);
   }
   if (voters.empty()) {
     return {};
   }
-  std::ranges::rotate(
-      voters, voters.begin() + static_cast<std::ptrdiff_t>(segments_.size() % voters.size()));
+  std::ranges::rotate(voters,
+                      voters.begin() + static_cast<std::ptrdiff_t>(id.sequence % voters.size()));
   const RecordVoter* const first =
       *std::ranges::max_element(voters, {}, &RecordVoter::is_on_other_machine);
   const RecordVoter* const second = *std::ranges::max_element(voters, {}, [&](const auto* voter) {

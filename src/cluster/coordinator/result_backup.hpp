@@ -7,26 +7,24 @@
 #include "cluster/coordinator/image_relay.hpp"
 #include "cluster/coordinator/record_publisher.hpp"
 #include "cluster/coordinator/run_directory.hpp"
+#include "cluster/coordinator/segment_files.hpp"
 
 namespace spray::cluster {
-
-// A file on two workers with the compressed results of consecutive steps, or with part of a step's.
-struct ResultSegment {
-  ImageId id;
-  std::uint64_t finished_step_count = 0;  // The steps that it and the earlier segments complete.
-};
 
 // Copies the results of the finished steps to the workers, and rebuilds an output directory's rows
 // from those copies. A checkpoint is of no use without the rows of the steps before it.
 class ResultBackup {
  public:
-  ResultBackup(RunDirectory& directory, Membership& membership, const RecordPublisher& publisher)
-      : directory_(directory), publisher_(publisher), relay_(membership) {}
+  ResultBackup(RunDirectory& directory, Membership& membership, const RecordPublisher& publisher);
 
   // Continues from `segments`, and starts to commit those of their steps that the directory lacks.
+  // If the directory has more segments of its own, it sends those that no worker holds instead.
   // The restore ends early at a segment that no worker sends.
   void start_restore(std::vector<ResultSegment> segments);
   [[nodiscard]] bool is_restoring() const { return is_restoring_; }
+  void handle_tick(Clock::time_point now);
+  // Before the directory drops its rows.
+  void discard_segments();
   // Forward its events while is_restoring.
   [[nodiscard]] ImageRelay& get_relay() { return relay_; }
 
@@ -54,15 +52,20 @@ class ResultBackup {
   void request_next_segment();
   void handle_segment(const RelayedImage& reply);
   void end_restore();
-  [[nodiscard]] std::vector<const RecordVoter*> choose_holders() const;
+  void send_segment(const ImageId& id, Bytes contents) const;
+  [[nodiscard]] std::vector<const RecordVoter*> choose_holders(const ImageId& id) const;
 
   RunDirectory& directory_;
+  const Membership& membership_;
   const RecordPublisher& publisher_;
+  SegmentFiles files_;
   ImageRelay relay_;
   std::vector<ResultSegment> segments_;
   std::vector<StepResult> buffer_;  // Not sent yet; during a restore, not committed yet.
   std::uint64_t buffer_size_ = 0;   // In bytes.
   std::uint64_t step_count_ = 0;    // In `segments_` and `buffer_`.
+  std::vector<ResultSegment> unsent_segments_;  // Of an earlier coordinator.
+  Clock::time_point next_send_time_;
   bool is_restoring_ = false;
   std::size_t restored_segment_count_ = 0;
 };

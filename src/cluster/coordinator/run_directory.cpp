@@ -136,6 +136,7 @@ void RunDirectory::remove_local_images() const {
 }
 
 void RunDirectory::save_record() {
+  handle_save_();
   record_.wall_seconds = get_wall_seconds();
   record_.writer_state = Bytes();
   record_.writer_state = serialize_values(*writer_);

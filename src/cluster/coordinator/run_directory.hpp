@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -58,7 +59,8 @@ class RunDirectory {
   // `reports` holds every owner's results of the next step, from one epoch.
   void commit_step(std::vector<StepFinished> reports);
   void count_restart() { ++record_.restart_count; }
-  void set_fencing_epoch(std::uint64_t fencing_epoch) { record_.fencing_epoch = fencing_epoch; }
+  // `handler` runs before each record is saved, which makes the committed steps resumable.
+  void set_save_handler(std::function<void()> handler) { handle_save_ = std::move(handler); }
 
   // These return when the record is on disk.
   void commit_checkpoint(Checkpoint checkpoint, Checkpoint fallback_checkpoint = {});
@@ -82,6 +84,7 @@ class RunDirectory {
   store::RunStore store_;
   WorkerGroup* worker_group_;
   RunRecord record_;
+  std::function<void()> handle_save_ = [] {};
   std::optional<report::OutputWriter> writer_;
 };
 

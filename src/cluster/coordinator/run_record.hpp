@@ -31,12 +31,11 @@ struct RunProgress {
   double wall_seconds = 0.0;
   std::uint64_t peak_rss_size = 0;
   Bytes writer_state;
-  std::uint64_t fencing_epoch = 0;  // Of the coordinator that wrote it; 0 without --listen.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(min_fault_start, checkpoint, fallback_checkpoint, restart_count, wall_seconds,
-            peak_rss_size, writer_state, fencing_epoch);
+            peak_rss_size, writer_state);
   }
 };
 

@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <unordered_map>
 #include <utility>
 
 #include "cluster/coordinator/injection_queue.hpp"
-#include "cluster/system/machine.hpp"
 #include "net/channel/authentication.hpp"
 #include "net/channel/log.hpp"
 #include "store/record.hpp"
@@ -20,29 +20,57 @@ constexpr int kConfirmationLimitInTimeouts = 10;
 // A worker notices the loss of its coordinator within two timeouts, and then sends no more notices.
 constexpr int kNoticeSeriesInTimeouts = 4;
 
-RecordQuery make_record_query(const RunDirectory& directory, const ReplicationOptions& options) {
-  const RunRecord& record = directory.get_record();
-  const bool is_empty = record.fencing_epoch == 0 && record.injected_faults.empty() &&
-                        record.checkpoint.sequence == 0 &&
-                        directory.get_writer().get_finished_step_count() == 0;
-  return {record.run_id, options.directory_id, record.scenario_checksum, options.role,
-          options.resumes && is_empty};
+using EncodedFaults = std::vector<std::string>;
+
+EncodedFaults encode_faults(const std::vector<Fault>& faults) {
+  EncodedFaults texts;
+  std::ranges::transform(faults, std::back_inserter(texts), store::encode_fault);
+  return texts;
 }
 
-// The union of two multisets, in the order of `faults` and then of `other_faults`.
-std::vector<Fault> unite_faults(std::vector<Fault> faults, const std::vector<Fault>& other_faults) {
-  for (const Fault& fault : other_faults) {
-    if (std::ranges::count(faults, fault) < std::ranges::count(other_faults, fault)) {
+RecordQuery make_record_query(const RunDirectory& directory, const ReplicationOptions& options) {
+  const RunRecord& record = directory.get_record();
+  const bool is_empty = record.injected_faults.empty() && record.checkpoint.sequence == 0 &&
+                        directory.get_writer().get_finished_step_count() == 0;
+  std::uint64_t checksum = record.scenario_checksum;
+  // A control run's results depend on these too, and its scenario's text omits them.
+  if (const auto& faults = directory.get_scenario().control_faults; !faults.empty()) {
+    checksum ^= compute_checksum(serialize_values(encode_faults(faults)));
+  }
+  return {record.run_id, options.directory_id, checksum, options.role,
+          options.consensus.resumes && is_empty};
+}
+
+// Makes the multiset `faults` its union with `other_faults`, by appending.
+void unite_faults(EncodedFaults& faults, const EncodedFaults& other_faults) {
+  if (faults == other_faults) {
+    return;
+  }
+  std::unordered_map<std::string, std::int64_t> unmatched_counts;
+  for (const std::string& fault : faults) {
+    ++unmatched_counts[fault];
+  }
+  for (const std::string& fault : other_faults) {
+    if (--unmatched_counts[fault] < 0) {
       faults.push_back(fault);
     }
   }
-  return faults;
 }
 
-std::vector<Fault> decode_injected_faults(const ReplicatedRecord& record) {
-  std::vector<Fault> faults;
-  std::ranges::transform(record.injected_faults, std::back_inserter(faults), store::decode_fault);
-  return faults;
+// Returns whether `key` is new.
+bool add_key(std::vector<RecordKey>& keys, const RecordKey& key) {
+  const bool is_new = std::ranges::count(keys, key) == 0;
+  if (is_new) {
+    keys.push_back(key);
+  }
+  return is_new;
+}
+
+void mark_as_ended(ReplicatedRecord& record) {
+  record.stage = RunStage::kEnded;
+  record.progress.clear();
+  record.voter_ids.clear();
+  record.next_voter_ids.clear();
 }
 
 }  // namespace
@@ -52,60 +80,78 @@ RunReplication::RunReplication(RunDirectory& directory, Membership& membership,
     : directory_(directory),
       options_(std::move(options)),
       handle_reload_(std::move(handle_reload)),
-      survey_(make_record_query(directory, options_)),
-      backup_(directory, membership, publisher_) {}
+      consensus_(make_record_query(directory, options_),
+                 get_cluster_directory(directory.get_path()), options_.consensus),
+      backup_(directory, membership, consensus_.get_publisher()) {}
 
 void RunReplication::handle_join(const JoinRequest& request, const ChannelPointer& channel,
                                  bool is_on_other_machine) {
-  if (!record_) {
-    survey_.add_worker(request.worker.id, request.records);
-  } else {
-    std::vector<RecordCopy> other_copies;
-    for (const RecordCopy& copy : request.records) {
-      if (copy.record.key == record_->key) {
-        handle_late_record(copy.record);
-      } else {
-        other_copies.push_back(copy);
-      }
-    }
-    survey_.add_worker(request.worker.id, other_copies);
-    // The run has started as a new one, but this worker may hold the lost run.
-    if (!has_found_records_ && takes_faults()) {
-      for (const ReplicatedRecord& record : survey_.select_records()) {
-        handle_late_record(record);
-      }
-    }
+  consensus_.add_worker(request, channel, is_on_other_machine);
+  if (!consensus_.is_elected() || !takes_faults()) {
+    return;
   }
-  publisher_.add_voter(request.worker, channel, is_on_other_machine);
+  const bool has_new_relations = relate_other_runs();
+  if (const EncodedFaults faults = collect_faults();
+      faults != consensus_.get_record().injected_faults) {
+    set_faults(faults);
+    log_event(fmt::format(
+        "a worker has returned with an injected fault that the run lacked; recomputing every step "
+        "from time 0, with {} injected faults",
+        faults.size()));
+    restored_progress_.emplace();
+    backup_.start_restore({});
+    finish_restore_if_done();
+  } else if (has_new_relations) {
+    consensus_.publish_record();
+  }
 }
 
-void RunReplication::handle_late_record(const ReplicatedRecord& record) {
-  if (has_ended_) {
-    return;
+bool RunReplication::relate_other_runs() {
+  const RecordSurvey& survey = consensus_.get_survey();
+  ReplicatedRecord& record = consensus_.get_record();
+  if (record.stage != RunStage::kOpen) {
+    return false;
   }
-  require_latest_epoch(*record_, record.key, record.version.fencing_epoch);
-  if (is_rival_record(*record_, record)) {
-    record_->lineage = {record_->version.fencing_epoch, get_machine_id(),
-                        publisher_.count_replies(1)};
+  bool has_changed = false;
+  for (const RecordKey& key : survey.list_concurrent_keys()) {
+    has_changed |= key != record.key && add_key(record.concurrent_keys, key);
   }
-  if (record.key.run_id != record_->key.run_id) {
-    merged_run_ids_.insert(record.key.run_id);
+  for (const RecordKey& key : survey.list_unfinished_keys()) {
+    const ReplicatedRecord& other = *survey.list_records(key).front();
+    if (key.run_id == record.key.run_id || std::ranges::count(record.concurrent_keys, key) != 0 ||
+        std::ranges::count(other.concurrent_keys, record.key) != 0) {
+      continue;
+    }
+    // Two coordinators have started the run at once, and the other may have a majority.
+    if (record.adopts_records != 0 && record.is_established == 0 &&
+        record.injected_faults.empty() && record.version.revision != 0) {
+      throw FencedError("a worker holds another start of this run; take it over with --resume");
+    }
+    has_changed |= other.start_epoch < record.start_epoch && add_key(record.superseded_keys, key);
   }
-  if (!merge_faults({&record, 1}, record_->key.run_id)) {
-    return;
+  return has_changed;
+}
+
+std::vector<std::string> RunReplication::collect_faults() const {
+  const ReplicatedRecord& record = consensus_.get_record();
+  EncodedFaults faults = record.injected_faults;
+  if (record.stage != RunStage::kOpen) {
+    return faults;
   }
-  log_event(fmt::format(
-      "a worker has returned with an injected fault that the run lacked; recomputing every step "
-      "from time 0, with {} injected faults",
-      directory_.get_record().injected_faults.size()));
-  restored_progress_.emplace();
-  backup_.start_restore({});
-  finish_restore_if_done();
+  std::vector<RecordKey> keys{record.key};
+  if (record.adopts_records != 0) {
+    std::ranges::copy(record.superseded_keys, std::back_inserter(keys));
+  }
+  for (const RecordKey& key : keys) {
+    for (const ReplicatedRecord* other : consensus_.get_survey().list_records(key)) {
+      unite_faults(faults, other->injected_faults);
+    }
+  }
+  return faults;
 }
 
 void RunReplication::handle_loss(std::uint64_t worker_id) {
-  survey_.remove_worker(worker_id);
-  publisher_.remove_voter(worker_id);
+  consensus_.remove_worker(worker_id);
   backup_.get_relay().handle_worker_loss(worker_id);
 }
 
@@ -116,35 +162,35 @@ bool RunReplication::handle_report(std::uint64_t worker_id, ReportBody& body) {
     return true;
   }
   const auto* const reply = std::get_if<RecordStored>(&body);
-  if (reply == nullptr || !record_ || reply->key != record_->key) {
-    return reply != nullptr;
+  if (reply != nullptr) {
+    try {
+      consensus_.handle_reply(worker_id, *reply);
+    } catch (const FencedError&) {
+      if (!has_ended_) {
+        throw;
+      }
+    }
   }
-  for (const ReplicatedRecord& record : reply->other_records) {
-    handle_late_record(record);
-  }
-  publisher_.handle_reply(worker_id, *reply);
-  if (std::uint64_t& count = record_->lineage.fenced_worker_count; count < record_->voter_count) {
-    count = std::max<std::uint64_t>(count, publisher_.count_replies(1));
-  }
-  return true;
+  return reply != nullptr;
 }
 
 void RunReplication::handle_notice(const FencingNotice& notice) {
   if (has_ended_) {
     return;
   }
-  if (record_) {
-    require_latest_epoch(*record_, notice.key, notice.fencing_epoch);
+  if (consensus_.is_elected()) {
+    require_latest_epoch(consensus_.get_record(), notice.key, notice.fencing_epoch);
     return;
   }
-  // A restarted predecessor yields to a live successor, but takes over from one that has failed.
-  if (notice.key.run_id != directory_.get_record().run_id ||
-      notice.fencing_epoch <= directory_.get_record().fencing_epoch ||
+  // A new or restarted coordinator yields to a live one, but takes over from one that has failed.
+  if ((notice.key.run_id != directory_.get_record().run_id &&
+       notice.key != consensus_.get_survey().select_key()) ||
+      notice.fencing_epoch <= consensus_.get_directory_epoch() ||
       std::ranges::count(notice.directory_ids, options_.directory_id) == 0) {
     return;
   }
   const Clock::time_point now = Clock::now();
-  const Milliseconds series_duration = kNoticeSeriesInTimeouts * options_.worker_timeout;
+  const Milliseconds series_duration = kNoticeSeriesInTimeouts * options_.consensus.worker_timeout;
   if (now - std::exchange(last_notice_time_, now) > series_duration) {
     first_notice_time_ = now;
   } else if (now - first_notice_time_ > series_duration) {
@@ -153,74 +199,68 @@ void RunReplication::handle_notice(const FencingNotice& notice) {
 }
 
 void RunReplication::handle_tick(Clock::time_point now) {
-  backup_.get_relay().handle_tick(now);
-  send_due_confirmations(now);
-}
-
-bool RunReplication::has_read_quorum() const {
-  if (record_ || !takes_faults()) {
-    return true;
+  backup_.handle_tick(now);
+  if (consensus_.is_elected()) {
+    consensus_.update_voters();
+    send_due_confirmations(now);
   }
-  const std::vector<ReplicatedRecord> records = survey_.select_records();
-  const bool has_successor = !records.empty() && records.front().version.fencing_epoch >
-                                                     directory_.get_record().fencing_epoch;
-  return (!survey_.get_query().is_directory_lost && !has_successor) ||
-         survey_.has_read_quorum(options_.expected_voter_count);
 }
 
 bool RunReplication::take_over_run() {
-  if (!record_) {
-    record_ =
-        survey_.make_successor_record(directory_.get_record().fencing_epoch, get_machine_id());
-    // A resume may choose fewer workers.
-    record_->voter_count = std::min(record_->voter_count, options_.expected_voter_count);
-    const std::vector<ReplicatedRecord> records = survey_.select_records();
-    has_found_records_ = !records.empty();
-    if (!has_found_records_ && directory_.get_record().fencing_epoch != 0) {
-      record_->voter_count = options_.expected_voter_count;  // Only absent workers know the count.
+  if (!consensus_.is_elected()) {
+    if (!consensus_.poll_election()) {
+      return false;
     }
-    earlier_voter_count_ = record_->voter_count;
-    adopt_records(records);
+    adopt_records();
     backup_.start_restore(restored_progress_->segments);
-    directory_.set_fencing_epoch(record_->version.fencing_epoch);
     if (backup_.is_restoring()) {
-      publish_record();  // The fence need not wait for the rows.
+      consensus_.publish_record();  // The voters need not wait for the rows.
     }
   }
   finish_restore_if_done();
   return !restored_progress_;
 }
 
-void RunReplication::adopt_records(const std::vector<ReplicatedRecord>& records) {
-  const bool is_lost_run = record_->key.run_id != directory_.get_record().run_id;
-  if (merge_faults(records, record_->key.run_id)) {
+void RunReplication::adopt_records() {
+  ReplicatedRecord& record = consensus_.get_record();
+  const std::vector<const ReplicatedRecord*> records =
+      consensus_.get_survey().list_records(record.key);
+  if (takes_faults()) {
+    relate_other_runs();
+  }
+  EncodedFaults faults = collect_faults();
+  if (record.stage == RunStage::kOpen) {
+    unite_faults(faults, encode_faults(directory_.get_record().injected_faults));
+  }
+  const bool is_lost_run = record.key.run_id != directory_.get_record().run_id;
+  if (set_faults(faults)) {
     log_event(fmt::format("{} run {:016x} from its workers, with {} injected faults",
-                          is_lost_run ? "recovering" : "updating", record_->key.run_id,
-                          directory_.get_record().injected_faults.size()));
+                          is_lost_run ? "recovering" : "updating", record.key.run_id,
+                          faults.size()));
   }
   restored_progress_.emplace();
-  const auto usable_record = std::ranges::find_if(records, [this](const ReplicatedRecord& record) {
-    return record.build_id == get_build_id() && !record.progress.empty() &&
-           decode_injected_faults(record) == directory_.get_record().injected_faults;
+  const auto usable_record = std::ranges::find_if(records, [&](const ReplicatedRecord* other) {
+    return other->build_id == get_build_id() && !other->progress.empty() &&
+           other->injected_faults == faults;
   });
   if (usable_record != records.end()) {
-    record_->progress = usable_record->progress;
-    deserialize_values(record_->progress, *restored_progress_);
+    record.progress = (*usable_record)->progress;
+    deserialize_values(record.progress, *restored_progress_);
   }
 }
 
-bool RunReplication::merge_faults(std::span<const ReplicatedRecord> records, std::uint64_t run_id) {
-  const RunRecord& own_record = directory_.get_record();
-  std::vector<Fault> faults;
-  for (const ReplicatedRecord& record : records) {
-    faults = unite_faults(std::move(faults), decode_injected_faults(record));
+bool RunReplication::set_faults(const EncodedFaults& faults) {
+  ReplicatedRecord& record = consensus_.get_record();
+  std::vector<Fault> decoded_faults;
+  std::ranges::transform(faults, std::back_inserter(decoded_faults), store::decode_fault);
+  const bool has_changed = record.key.run_id != directory_.get_record().run_id ||
+                           decoded_faults != directory_.get_record().injected_faults;
+  if (has_changed) {
+    backup_.discard_segments();
+    directory_.restart_with_faults(std::move(decoded_faults), record.key.run_id);
   }
-  faults = unite_faults(std::move(faults), own_record.injected_faults);
-  if (run_id == own_record.run_id && faults.size() == own_record.injected_faults.size()) {
-    return false;
-  }
-  directory_.restart_with_faults(std::move(faults), run_id);
-  return true;
+  record.injected_faults = faults;
+  return has_changed;
 }
 
 void RunReplication::finish_restore_if_done() {
@@ -253,86 +293,70 @@ void RunReplication::handle_step(std::span<const StepFinished> reports) {
 void RunReplication::publish_progress() {
   backup_.flush_segment();
   const RunRecord& record = directory_.get_record();
-  record_->progress = serialize_values(
+  consensus_.get_record().progress = serialize_values(
       ReplicatedProgress{directory_.get_writer().get_finished_step_count(), record.checkpoint,
                          record.fallback_checkpoint, backup_.get_segments()});
-  publish_record();
-}
-
-void RunReplication::publish_record() {
-  record_->injected_faults.clear();
-  std::ranges::transform(directory_.get_record().injected_faults,
-                         std::back_inserter(record_->injected_faults), store::encode_fault);
-  publisher_.publish_record(*record_);
-}
-
-bool RunReplication::can_confirm(std::uint64_t revision) const {
-  return publisher_.has_quorum(revision) &&
-         record_->lineage.fenced_worker_count >= publisher_.get_injection_fence_count();
+  consensus_.publish_record();
 }
 
 std::string RunReplication::check_injection() const {
-  if (publisher_.has_quorum(0)) {
-    const std::uint32_t fence_count = publisher_.get_injection_fence_count();
-    if (!record_ || std::max<std::uint64_t>(record_->lineage.fenced_worker_count,
-                                            publisher_.count_replies(0)) >= fence_count) {
-      return "";
-    }
-    return fmt::format(
-        "the fault was not injected: {} are connected, and until {} are, an earlier coordinator "
-        "could finish without it; add workers, or pass --resume with a lower --expect-workers",
-        publisher_.describe_copies(0), fence_count);
+  if (consensus_.get_record().stage != RunStage::kOpen) {
+    return "the fault was not injected: an earlier coordinator has computed the run's last step, "
+           "so its faults are final";
   }
-  return fmt::format(
-      "the fault was not injected: {} are connected, and it must be stored on most of them, one on "
-      "another machine; add workers, or pass --resume with a lower --expect-workers",
-      publisher_.describe_copies(0));
+  if (!consensus_.has_connected_quorum()) {
+    return fmt::format("the fault was not injected: only {} are connected; {}",
+                       consensus_.describe_connected_voters(), kMissingQuorumRemedy);
+  }
+  return "";
 }
 
 void RunReplication::confirm_faults(ChannelPointer client, std::string text) {
+  ReplicatedRecord& record = consensus_.get_record();
+  std::ranges::transform(
+      std::span(directory_.get_record().injected_faults).subspan(record.injected_faults.size()),
+      std::back_inserter(record.injected_faults), store::encode_fault);
   publish_progress();
-  confirmations_.push_back({std::move(client), std::move(text), record_->version.revision});
+  confirmations_.push_back({std::move(client), std::move(text), record.version.revision});
 }
 
-// A confirmation waits one timeout for every voter, so that a fault usually survives any loss.
+// A confirmation waits one timeout for every worker, so that a fault usually survives any loss.
 void RunReplication::send_due_confirmations(Clock::time_point now) {
+  const Milliseconds timeout = options_.consensus.worker_timeout;
   for (; !confirmations_.empty(); confirmations_.pop_front()) {
     const auto& [client, text, revision, start_time] = confirmations_.front();
-    if (can_confirm(revision) &&
-        (publisher_.has_all_replies(revision) || now >= start_time + options_.worker_timeout)) {
+    if (consensus_.is_durable(revision) && (!awaits_replies() || now >= start_time + timeout)) {
       send_client_reply(client, ReplyKind::kSuccess, text);
-    } else if (now >= start_time + kConfirmationLimitInTimeouts * options_.worker_timeout) {
-      send_client_reply(
-          client, ReplyKind::kRunError,
-          fmt::format("the run has the fault, but only {} have stored it, so it may be lost with "
-                      "the coordinator's machine",
-                      publisher_.describe_copies(revision)));
+    } else if (now >= start_time + kConfirmationLimitInTimeouts * timeout) {
+      send_client_reply(client, ReplyKind::kRunError,
+                        "the run has the fault, but too few workers have stored it, so it may be "
+                        "lost with the coordinator's machine");
     } else {
       return;
     }
   }
 }
 
-void RunReplication::request_finishing_quorum() {
-  if (record_ && takes_faults()) {
-    publish_record();
-    finishing_revision_ = record_->version.revision;
+bool RunReplication::seal_run() {
+  if (!takes_faults()) {
+    return true;
   }
-}
-
-bool RunReplication::has_finishing_quorum() const {
-  return !finishing_revision_ || (publisher_.count_replies(*finishing_revision_) >=
-                                      publisher_.get_finishing_reply_count() &&
-                                  record_->lineage.fenced_worker_count >=
-                                      publisher_.get_finishing_fence_count(earlier_voter_count_) &&
-                                  confirmations_.empty());
+  if (!take_over_run() || !directory_.is_finished()) {
+    return false;
+  }
+  if (!sealing_revision_) {
+    RunStage& stage = consensus_.get_record().stage;
+    stage = std::max(stage, RunStage::kSealed);
+    sealing_revision_ = consensus_.publish_record();
+  }
+  return consensus_.is_committed(*sealing_revision_) && confirmations_.empty();
 }
 
 void RunReplication::end_run(RunEnd end) {
   has_ended_ = true;
   backup_.get_relay().drop_requests();
   for (const Confirmation& confirmation : std::exchange(confirmations_, {})) {
-    if (can_confirm(confirmation.revision)) {
+    if (consensus_.is_durable(confirmation.revision)) {
       send_client_reply(confirmation.client, ReplyKind::kSuccess, confirmation.text);
     } else {
       send_client_reply(confirmation.client, ReplyKind::kRunError,
@@ -340,22 +364,62 @@ void RunReplication::end_run(RunEnd end) {
                         "after --resume; its scenario.toml will then list the fault");
     }
   }
-  if (!record_ || restored_progress_ || !takes_faults() || end == RunEnd::kFenced) {
+  if (!consensus_.is_elected() || restored_progress_ || !takes_faults() || end == RunEnd::kFenced) {
     return;
   }
+  ReplicatedRecord& record = consensus_.get_record();
   if (end == RunEnd::kStopped) {
-    publish_progress();
-  } else if ((!record_->injected_faults.empty() && publisher_.has_absent_voter()) ||
-             survey_.has_abandoned_faults(record_->key)) {
-    // Otherwise the next run of this scenario could take over a record that stays on a worker.
-    record_->is_finished = 1;
-    record_->progress.clear();
-    publish_record();
+    // After a failure to save a fault, the directory's progress is not that of the record.
+    if (record.injected_faults.size() == directory_.get_record().injected_faults.size()) {
+      publish_progress();
+    }
+    return;
+  }
+  consensus_.remove_directory_vote();
+  if (!consensus_.reaches_all_holders() || !record.injected_faults.empty() ||
+      !record.superseded_keys.empty()) {
+    mark_as_ended(record);
+    consensus_.publish_record();
+    end_record_ = record;
   }
 }
 
-bool RunReplication::awaits_replies() const {
-  return record_ && !publisher_.has_all_replies(record_->version.revision);
+std::vector<Order> RunReplication::list_final_orders() const {
+  if (!consensus_.is_elected() || !takes_faults()) {
+    return {};
+  }
+  if (!end_record_) {
+    return {RemoveRecord{consensus_.get_record().key}};
+  }
+  std::vector<Order> orders{StoreRecord{*end_record_}};
+  if (end_record_->adopts_records != 0) {
+    for (const RecordKey& key : end_record_->superseded_keys) {
+      orders.emplace_back(RemoveRunImages{key.run_id});
+    }
+  }
+  return orders;
+}
+
+std::optional<ReplicatedRecord> make_missing_end_record(const RunDirectory& directory,
+                                                        std::span<const RecordCopy> copies) {
+  const RunRecord& run = directory.get_record();
+  RecordSurvey survey({run.run_id, compute_directory_id(directory.get_path().get_path()),
+                       run.scenario_checksum, ""});
+  survey.add_worker(/*worker_id=*/0, copies);
+  const std::vector<const ReplicatedRecord*> records = survey.list_records(survey.select_key());
+  if (records.empty()) {
+    return std::nullopt;
+  }
+  ReplicatedRecord record = *records.front();
+  EncodedFaults faults = encode_faults(run.injected_faults);
+  unite_faults(faults, record.injected_faults);
+  if (faults.size() != run.injected_faults.size()) {
+    return std::nullopt;
+  }
+  record.injected_faults = std::move(faults);
+  record.version.revision = UINT64_MAX;
+  mark_as_ended(record);
+  return record;
 }
 
 }  // namespace spray::cluster

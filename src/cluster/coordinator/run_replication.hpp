@@ -3,13 +3,11 @@
 #include <deque>
 #include <functional>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/record_consensus.hpp"
 #include "cluster/coordinator/record_listener.hpp"
-#include "cluster/coordinator/record_publisher.hpp"
-#include "cluster/coordinator/record_survey.hpp"
 #include "cluster/coordinator/result_backup.hpp"
 
 namespace spray::cluster {
@@ -30,17 +28,19 @@ struct ReplicatedProgress {
 struct ReplicationOptions {
   std::string role;  // See ReplicatedRecord. Only a run without one takes injected faults.
   std::uint64_t directory_id = 0;
-  bool resumes = false;
   bool copies_results = false;
-  std::uint32_t expected_voter_count = 0;
-  Milliseconds worker_timeout{0};
+  ConsensusOptions consensus;
 };
+
+inline constexpr std::string_view kMissingQuorumRemedy =
+    "start the missing workers with their --state-dir; or, if no other coordinator has them, pass "
+    "--resume with --single-coordinator or with a lower --expect-workers";
 
 enum class RunEnd : std::uint8_t { kFinished, kStopped, kFenced };
 
 // Keeps a run's record on its workers, and recovers it from them, so that the run survives the loss
-// of the coordinator's machine. The injected faults are a set that only grows: the coordinator
-// takes the union of every copy that it ever sees. journal/coordinator-takeover.md has the reasons.
+// of the coordinator's machine. Until the record is sealed, its injected faults are the union of
+// every copy that the coordinator sees. src/cluster/takeover.md has the protocol.
 //
 // The handlers throw FencedError once another coordinator has taken over.
 class RunReplication final : public RecordListener {
@@ -61,27 +61,22 @@ class RunReplication final : public RecordListener {
   void handle_notice(const FencingNotice& notice);
   void handle_tick(Clock::time_point now);
 
-  // Whether the connected workers are enough to show every confirmed fault that the directory may
-  // lack.
-  [[nodiscard]] bool has_read_quorum() const;
+  [[nodiscard]] const RecordConsensus& get_consensus() const { return consensus_; }
 
-  // Chooses the fencing epoch at the first call, and brings the directory up to date. Returns
-  // whether an epoch may start; false while rows are being restored.
+  // Advances the election, and then brings the directory up to date. Returns whether an epoch may
+  // start.
   bool take_over_run();
 
-  // Asks the workers to confirm that no other coordinator can have further faults.
-  void request_finishing_quorum();
-  [[nodiscard]] bool has_finishing_quorum() const;
+  // Makes the injected faults final. Returns true once no coordinator can have others.
+  bool seal_run();
 
   // Sends the last revision, and answers the clients that await a confirmation. The handlers then
   // neither throw nor change the directory.
   void end_run(RunEnd end);
-  [[nodiscard]] bool awaits_replies() const;
+  [[nodiscard]] bool awaits_replies() const { return consensus_.get_publisher().awaits_votes(); }
 
-  // Those of other runs whose faults were merged into this one.
-  [[nodiscard]] const std::set<std::uint64_t>& get_merged_run_ids() const {
-    return merged_run_ids_;
-  }
+  // What each worker must do with its files after end_run(RunEnd::kFinished).
+  [[nodiscard]] std::vector<Order> list_final_orders() const;
 
   void handle_step(std::span<const StepFinished> reports) override;
   void handle_checkpoint() override { publish_progress(); }
@@ -97,34 +92,36 @@ class RunReplication final : public RecordListener {
   };
 
   [[nodiscard]] bool takes_faults() const { return options_.role.empty(); }
-  // Whether `revision` is durable, and no other coordinator can finish without its faults.
-  [[nodiscard]] bool can_confirm(std::uint64_t revision) const;
-  void adopt_records(const std::vector<ReplicatedRecord>& records);
+  void adopt_records();
+  // Lists the workers' other runs as concurrent or superseded. Returns whether the record has
+  // changed.
+  bool relate_other_runs();
+  // Those of the record, and unless it is sealed, of every copy and of each run that it replaces.
+  [[nodiscard]] std::vector<std::string> collect_faults() const;
   // Returns whether the directory has changed.
-  bool merge_faults(std::span<const ReplicatedRecord> records, std::uint64_t run_id);
-  void handle_late_record(const ReplicatedRecord& record);
+  bool set_faults(const std::vector<std::string>& faults);
   void finish_restore_if_done();
   void publish_progress();
-  void publish_record();
   void send_due_confirmations(Clock::time_point now);
 
   RunDirectory& directory_;
   ReplicationOptions options_;
   ReloadHandler handle_reload_;
-  RecordSurvey survey_;
-  RecordPublisher publisher_;
+  RecordConsensus consensus_;
   ResultBackup backup_;
-  std::optional<ReplicatedRecord> record_;               // Set by take_over_run.
   std::optional<ReplicatedProgress> restored_progress_;  // Set until its rows are restored.
-  std::optional<std::uint64_t> finishing_revision_;
-  std::uint32_t earlier_voter_count_ = 0;  // Of the previous coordinator.
-  bool has_found_records_ = false;
+  std::optional<std::uint64_t> sealing_revision_;
+  std::optional<ReplicatedRecord> end_record_;
   bool has_ended_ = false;
-  std::set<std::uint64_t> merged_run_ids_;
   std::deque<Confirmation> confirmations_;
   // Of an uninterrupted series of notices before take_over_run.
   Clock::time_point first_notice_time_;
   Clock::time_point last_notice_time_;
 };
+
+// For a worker that joins the --resume of a finished run: the end of the run that its `copies`
+// lack. Returns nothing if they have a fault that the results lack.
+std::optional<ReplicatedRecord> make_missing_end_record(const RunDirectory& directory,
+                                                        std::span<const RecordCopy> copies);
 
 }  // namespace spray::cluster

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "analysis/metrics/result_chunk.hpp"
-#include "cluster/checkpoint/record_store.hpp"
+#include "cluster/checkpoint/replicated_record.hpp"
 #include "cluster/protocol/plan.hpp"
 #include "sim/engine/round.hpp"
 #include "sim/nic/client_messages.hpp"
@@ -21,15 +21,19 @@ namespace spray::cluster {
 // would carry no results or images either, and the run would wait a timeout for each.
 inline constexpr std::size_t kJoinPaddingSize = std::size_t{10} << 10;
 
+enum class RecordSource : std::uint8_t {
+  kMemory,  // This process got it from a coordinator, and so waits for that run.
+  kDisk,
+  kOtherRun  // On disk, and locked by a live worker with another --join.
+};
+
 struct RecordCopy {
   ReplicatedRecord record;
-  // 1: this process got it from a coordinator. 0: it is from the disk, which may have been
-  // restored.
-  std::uint8_t is_from_memory = 0;
+  RecordSource source = RecordSource::kDisk;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(record, is_from_memory);
+    archive(record, source);
   }
 };
 
@@ -235,7 +239,7 @@ struct LeaveRun {
   void visit_state(Archive& /*archive*/) {}
 };
 
-// At any time: the results of that run are on disk. Its records are removed too.
+// At any time: the results of that run are on disk. A record with a role is removed too.
 struct RemoveRunImages {
   std::uint64_t run_id = 0;
 };
@@ -248,6 +252,17 @@ struct StoreRecord {
   void visit_state(Archive& archive) {
     archive(record);
   }
+};
+
+// See Voter::promise_epoch. The worker answers with a RecordStored.
+struct RequestVote {
+  RecordKey key;
+  std::uint64_t fencing_epoch = 0;
+};
+
+// The run has finished, and every holder of its record gets this order.
+struct RemoveRecord {
+  RecordKey key;
 };
 
 // The results of finished steps, which the worker stores like an image if it has the disk space.
@@ -294,7 +309,7 @@ struct ClientOrder {
 using Order = std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages,
                            EndRun, ClientOrder, AwaitRun, LeaveRun, RemoveRunImages, RemoveReplica,
                            AvoidHolder, TruncateLog, SendImage, RelayedImage, DirectiveVerdict,
-                           LeaveLoopback, StoreRecord, StoreResults>;
+                           LeaveLoopback, StoreRecord, StoreResults, RequestVote, RemoveRecord>;
 
 // ---- From a worker to the coordinator: Plan::get_report_tag, then a ReportBody.
 
@@ -497,15 +512,12 @@ struct ClientReport {
 
 // Needs no role, and so has no report tag.
 struct RecordStored {
-  RecordKey key;
-  RecordVersion version;
-  std::uint8_t is_durable = 0;
-  // Those of other coordinators with the same key that the JoinRequest did not list.
-  std::vector<ReplicatedRecord> other_records;
+  Vote vote;
+  std::vector<ReplicatedRecord> records;  // The voter's, in answer to a RequestVote.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(key, version, is_durable, other_records);
+    archive(vote, records);
   }
 };
 

@@ -45,7 +45,8 @@ bool SweepFence::choose_epoch() {
   if (record_) {
     return false;
   }
-  record_ = survey_.make_successor_record(/*stored_epoch=*/0, /*machine_id=*/0);
+  record_ = survey_.make_successor_record(survey_.select_key(),
+                                          cluster::draw_fencing_epoch(survey_.get_max_epoch()));
   return true;
 }
 

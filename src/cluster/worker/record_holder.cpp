@@ -2,89 +2,87 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
+#include <set>
 
 #include "net/channel/log.hpp"
 
 namespace spray::cluster {
-namespace {
 
-void send_reply(const ChannelPointer& coordinator, RecordStored reply) {
-  coordinator->send_message(encode_message<ReportBody>(std::move(reply), std::uint64_t{0}));
-}
-
-// The directory is read after the write. So of two coordinators that write to a shared directory at
-// once, either the earlier one is refused, or the later one is sent the earlier one's record.
-RecordStored replace_stored_record(
-    const RecordStore& store, const ReplicatedRecord& record,
-    const std::set<std::pair<RecordKey, RecordVersion>>& offered_versions) {
-  const bool is_written = store.write_record(record);
-  RecordStored reply{record.key, record.version, static_cast<std::uint8_t>(is_written), {}};
-  for (ReplicatedRecord& other : store.read_records(record.key.run_id)) {
-    if (other.key != record.key) {
-      continue;
-    }
-    const bool is_known = other.version.fencing_epoch == record.version.fencing_epoch ||
-                          offered_versions.contains({other.key, other.version});
-    if (other.version.fencing_epoch > record.version.fencing_epoch) {
-      reply.is_durable = 0;
-      reply.other_records.push_back(std::move(other));
-    } else if (!is_known) {
-      reply.other_records.push_back(std::move(other));
-    } else if (is_written && other.version < record.version) {
-      store.remove_record(other);
-    }
-  }
-  return reply;
-}
-
-}  // namespace
-
-RecordHolder::RecordHolder(const std::filesystem::path& state_directory, ImageService& images)
-    : state_directory_(state_directory), store_(state_directory), images_(images) {
+RecordHolder::RecordHolder(const std::filesystem::path& state_directory, ImageService& images,
+                           std::uint64_t join_checksum)
+    : state_directory_(state_directory),
+      store_(state_directory),
+      images_(images),
+      join_checksum_(join_checksum) {
   images_.post_disk_task([store = store_] { store.remove_expired_files(); });
 }
 
-std::vector<RecordCopy> RecordHolder::offer_records() {
+std::vector<RecordCopy> RecordHolder::offer_records() const {
   std::vector<RecordCopy> copies;
-  OfferedVersions versions;
+  std::set<std::tuple<RecordKey, RecordVersion, RecordSource>> offers;
   for (const auto& [key, record] : received_records_) {
-    versions.emplace(key, record.version);
-    copies.push_back({record, 1});
+    offers.emplace(key, record.version, RecordSource::kDisk);
+    copies.push_back({record, RecordSource::kMemory});
   }
-  for (ReplicatedRecord& record : store_.read_records()) {
-    if (versions.emplace(record.key, record.version).second) {
-      copies.push_back({std::move(record), 0});
+  for (RecordFile& file : store_.read_files()) {
+    ReplicatedRecord& record = file.state.record;
+    const RecordSource source = file.is_locked && file.state.join_checksum != join_checksum_
+                                    ? RecordSource::kOtherRun
+                                    : RecordSource::kDisk;
+    if (record.version != RecordVersion{} &&
+        offers.emplace(record.key, record.version, source).second) {
+      copies.push_back({std::move(record), source});
     }
   }
-  offered_versions_ = std::make_shared<const OfferedVersions>(std::move(versions));
   return copies;
 }
 
-void RecordHolder::store_record(const ChannelPointer& coordinator, ReplicatedRecord record) {
-  ReplicatedRecord& received_record = received_records_[record.key];
-  if (received_record.version > record.version) {
-    send_reply(coordinator, {record.key, record.version, 0, {received_record}});
-    return;
-  }
-  received_record = record;
-  images_.post_disk_task(
-      [store = store_, coordinator, record = std::move(record), versions = offered_versions_] {
-        send_reply(coordinator, replace_stored_record(store, record, *versions));
-      });
+void RecordHolder::post_voter_task(const ChannelPointer& coordinator, const RecordKey& key,
+                                   std::function<RecordStored(Voter&)> task) {
+  images_.post_disk_task([store = store_, voters = voters_, join_checksum = join_checksum_,
+                          coordinator, key, task = std::move(task)] {
+    Voter& voter = voters->try_emplace(key, store, key, join_checksum).first->second;
+    coordinator->send_message(encode_message<ReportBody>(task(voter), std::uint64_t{0}));
+  });
 }
 
-void RecordHolder::remove_run_records(std::uint64_t run_id) {
-  std::erase_if(received_records_, [=](const auto& entry) { return entry.first.run_id == run_id; });
-  images_.post_disk_task([store = store_, run_id] { store.remove_run_records(run_id); });
+void RecordHolder::request_vote(const ChannelPointer& coordinator, const RequestVote& request) {
+  post_voter_task(coordinator, request.key, [request](Voter& voter) {
+    return RecordStored{voter.promise_epoch(request.fencing_epoch), {voter.get_record()}};
+  });
+}
+
+void RecordHolder::store_record(const ChannelPointer& coordinator, ReplicatedRecord record) {
+  const RecordKey key = record.key;
+  if (ReplicatedRecord& received = received_records_[key]; record.version > received.version) {
+    received = record;
+  }
+  post_voter_task(coordinator, key, [record = std::move(record)](Voter& voter) mutable {
+    return RecordStored{voter.accept_record(std::move(record)), {}};
+  });
+}
+
+void RecordHolder::remove_records(std::uint64_t run_id,
+                                  const std::function<bool(const ReplicatedRecord&)>& is_selected) {
+  std::erase_if(received_records_, [&](const auto& entry) {
+    return entry.first.run_id == run_id && is_selected(entry.second);
+  });
+  images_.post_disk_task([store = store_, voters = voters_, run_id, is_selected] {
+    std::erase_if(*voters, [&](const auto& entry) {
+      return entry.first.run_id == run_id && is_selected(entry.second.get_record());
+    });
+    store.remove_files(run_id, is_selected);
+  });
 }
 
 void RecordHolder::log_unfinished_runs() const {
   for (const auto& [key, record] : received_records_) {
-    log_event(fmt::format(
-        "{0} keeps {1:016x}-*.leaf and {1:016x}-*.record for the --resume of an unfinished run; "
-        "the images expire in 30 days",
-        state_directory_.string(), key.run_id));
+    if (record.stage != RunStage::kEnded) {
+      log_event(fmt::format(
+          "{0} keeps {1:016x}-*.leaf and {1:016x}-*.record for the --resume of an unfinished run; "
+          "the images expire in 30 days",
+          state_directory_.string(), key.run_id));
+    }
   }
 }
 

@@ -55,7 +55,8 @@ class Worker {
         network_(make_credentials(options.secret), has_free_memory,
                  count_socket_threads(options.thread_count)),
         images_(network_, choose_state_directory(options)),
-        records_(choose_state_directory(options), images_),
+        records_(choose_state_directory(options), images_,
+                 compute_checksum(serialize_values(options.coordinator_addresses))),
         notifier_(std::in_place, network_, options.coordinator_addresses) {
     description_.id = generate_id();
     description_.machine_id = get_machine_id();
@@ -249,8 +250,17 @@ class Worker {
 
   void handle_order(RemoveRunImages order) {
     images_.remove_images(order.run_id, 0, UINT64_MAX);
-    records_.remove_run_records(order.run_id);
+    records_.remove_records(order.run_id,
+                            [](const ReplicatedRecord& record) { return !record.role.empty(); });
   }
+
+  void handle_order(RemoveRecord order) {
+    records_.remove_records(order.key.run_id, [order](const ReplicatedRecord& record) {
+      return record.key == order.key;
+    });
+  }
+
+  void handle_order(const RequestVote& order) { records_.request_vote(coordinator_, order); }
 
   void handle_order(StoreRecord order) {
     notifier_->add_notice(address_index_, order.record, liveness_.timeout / 2);

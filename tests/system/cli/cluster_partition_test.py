@@ -27,7 +27,7 @@ class PartitionSlowTest(TakeoverTestCase):
         self.assertIn("too few workers answer", old.log)
         self.assertNotEqual(self.read_summary("machine0/out")["status"], "finished")
 
-    def test_two_equal_sides_confirm_no_fault_and_finish_with_the_same_files(self) -> None:
+    def test_of_two_equal_sides_only_that_of_the_coordinator_continues(self) -> None:
         proxy = self.start_proxy(("127.0.0.1", 0), self.port)
         self.start_worker(0, join=self.addresses[0])
         self.start_worker(1, join=f"127.0.0.1:{proxy.port},{self.addresses[1]}")
@@ -39,32 +39,27 @@ class PartitionSlowTest(TakeoverTestCase):
 
         new = self.start_machine(1, 2, SHORT_TIMEOUT)
 
-        new.wait_for_log("epoch 1 starts")
-        self.assertNotEqual(self.try_injection(1), "")
-        self.assert_finished_run(1, new)
-        (self.directory / "out").rename(self.directory / "new")
+        new.wait_for_log("only 1 of 3 voters .* waiting for a majority")
         old.send_signal(signal.SIGCONT)
-        old.wait_for_log("is lost")
-        self.assertNotEqual(self.try_injection(0), "")
         self.assert_finished_run(0, old)
-        for name in "scenario.toml", "writes.csv", "throughput.csv":
-            self.assertEqual(self.read_file(f"new/{name}"), self.read_file(f"out/{name}"))
+        self.assertNotIn("epoch 1 starts", new.log)
 
-    def test_a_successor_at_a_moved_address_confirms_no_fault_while_a_worker_is_missing(self) -> None:
+    def test_behind_a_moved_address_new_workers_do_not_let_a_minority_finish(self) -> None:
         proxy = self.start_proxy(("127.0.0.1", 0), self.port)
-        last_worker = self.start_worker(0, join=self.addresses[0])
+        self.start_worker(0, join=self.addresses[0])
         for index in 1, 2:
             self.start_worker(index, join=f"127.0.0.1:{proxy.port}")
-        old = self.start_machine(0, 3, SHORT_TIMEOUT, *ENDLESS_OPTIONS)
+        old = self.start_machine(0, 3, SHORT_TIMEOUT, "--join-timeout=5s")
         old.wait_for_log(CHECKPOINT)
+        self.inject_fault(0)
         old.send_signal(signal.SIGSTOP)
         proxy.target = ("127.0.0.1", int(self.addresses[1].split(":")[1]))
-        new = self.start_machine(1, 3, SHORT_TIMEOUT, *ENDLESS_OPTIONS)
-        new.wait_for_log("epoch 1 starts")
-
-        self.assertIn("an earlier coordinator could finish without it", self.try_injection(1))
-
-        last_worker.kill_process()
-        self.start_worker(0, join=f"127.0.0.1:{proxy.port}")
-        new.wait_for_log("has joined")
+        self.start_machine(1, 3, SHORT_TIMEOUT).wait_for_log("epoch 1 starts")
         self.inject_fault(1)
+        for index in 3, 4:
+            self.start_worker(index, join=self.addresses[0])
+
+        old.send_signal(signal.SIGCONT)
+
+        self.assertEqual(old.wait_for_exit(), 3)
+        self.assertIn("too few workers answer", old.log)

@@ -30,7 +30,7 @@ class TakeoverTest(ClusterTestCase):
         self.assert_undisturbed_results(coordinator, 1)
         for index in (1, 2):
             self.assertEqual(workers[index].wait_for_exit(), 0)
-            self.assertEqual(list((self.directory / f"state{index}").iterdir()), [])
+        self.assert_only_end_records()
 
 
 class SlowWorkerLossTest(ClusterTestCase):
@@ -169,7 +169,7 @@ class SlowPartitionTest(ClusterTestCase):
         self.assert_undisturbed_results(coordinator, 1)
 
     def test_workers_whose_paths_carry_only_small_messages_do_not_join_again(self) -> None:
-        coordinator = self.start_coordinator(3, SHORT_TIMEOUT)
+        coordinator = self.start_coordinator(3, SHORT_TIMEOUT, "--single-coordinator")
         proxy = self.start_proxy(("127.0.0.1", 0), self.port)
         self.start_worker(0)
         workers = [self.start_worker(index, join=f"127.0.0.1:{proxy.port}") for index in (1, 2)]

@@ -85,24 +85,38 @@ class SlowLostMachineTest(TakeoverTestCase):
         self.assert_finished_run(1, coordinator)
         self.assertNotIn("starts at 0us", coordinator.log)
         self.assertEqual([worker.wait_for_exit() for worker in workers], [0, 0])
-        self.assertEqual(list(self.directory.glob("state*/*")), [])
+        self.assert_only_end_records()
 
-    def test_half_of_the_workers_are_lost_with_the_coordinator(self) -> None:
+    def test_a_minority_of_the_workers_is_lost_with_the_coordinator(self) -> None:
         workers = self.start_joined_workers(4)
-        coordinator = self.start_machine(0, 4, SHORT_TIMEOUT, *ENDLESS_OPTIONS)
+        coordinator = self.start_machine(0, 4, *ENDLESS_OPTIONS)
         coordinator.wait_for_log(CHECKPOINT)
         self.inject_fault(0)
         self.destroy_machine(0, coordinator)
-        for worker in workers[:2]:
-            worker.kill_process()
+        workers[0].kill_process()
 
         coordinator = self.start_machine(1, 4, SHORT_TIMEOUT, *ENDLESS_OPTIONS)
 
         coordinator.wait_for_log(CHECKPOINT)
         self.assert_confirmed_faults(1)
-        self.assertIn("not injected: 2 of 4 workers are connected", self.try_injection(1))
-        self.start_joined_worker(4)
-        coordinator.wait_for_log("has joined")
+        self.inject_fault(1)
+
+    def test_half_of_the_workers_take_over_only_with_a_lower_expect_workers(self) -> None:
+        workers = self.start_joined_workers(4)
+        coordinator = self.start_machine(0, 4, *ENDLESS_OPTIONS)
+        coordinator.wait_for_log(CHECKPOINT)
+        self.inject_fault(0)
+        self.destroy_machine(0, coordinator)
+        for worker in workers[:2]:
+            worker.kill_process()
+        coordinator = self.start_machine(1, 4, SHORT_TIMEOUT, *ENDLESS_OPTIONS)
+        coordinator.wait_for_log("of 5 voters .* waiting for a majority")
+        coordinator.kill_process()
+
+        coordinator = self.start_machine(1, 2, *ENDLESS_OPTIONS)
+
+        coordinator.wait_for_log(CHECKPOINT)
+        self.assert_confirmed_faults(1)
         self.inject_fault(1)
 
     def test_steps_without_a_copy_are_recomputed(self) -> None:
@@ -147,7 +161,7 @@ class SlowQuorumTest(TakeoverTestCase):
 
         coordinator = self.start_machine(1, 3, "--worker-timeout=200ms", *ENDLESS_OPTIONS)
 
-        coordinator.wait_for_log("only 1 of 3 workers .* waiting for a majority")
+        coordinator.wait_for_log("only 0 of 3 voters .* waiting for a majority")
         for worker in workers[1:]:
             worker.send_signal(signal.SIGCONT)
         coordinator.wait_for_log("from its workers, with 1 injected faults")
@@ -171,15 +185,16 @@ class SlowQuorumTest(TakeoverTestCase):
 
     def test_a_coordinator_with_a_minority_injects_nothing(self) -> None:
         coordinator, workers = self.start_run_with_fault()
+        coordinator.send_signal(signal.SIGSTOP)  # It must not replace the voters one by one.
         for worker in workers[1:]:
             worker.kill_process()
+        coordinator.send_signal(signal.SIGCONT)
         wait_until(lambda: coordinator.log.count("is lost") >= 2)
 
-        self.assertIn("not injected: 1 of 3 workers are connected", self.try_injection(0))
+        self.assertIn("not injected: only 1 of 3 voters are connected", self.try_injection(0))
 
-        self.start_joined_worker(3)
-        coordinator.wait_for_log("has joined")
-        self.inject_fault(0)
+        self.start_joined_worker(1)
+        wait_until(lambda: self.try_injection(0) == "")
         self.assertIn("injected faults: 2", self.query_status())
 
     def test_a_run_of_the_same_scenario_with_another_name_is_separate(self) -> None:

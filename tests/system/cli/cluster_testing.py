@@ -228,6 +228,13 @@ class ClusterTestCase(CliTestCase):
         self.addCleanup(proxy.close_proxy)
         return proxy
 
+    def assert_only_end_records(self, pattern: str = "state*") -> None:
+        """Each state directory has at most one file: the small record of the run's end."""
+        for directory in self.directory.glob(pattern):
+            paths = list(directory.iterdir())
+            self.assertIn([path.suffix for path in paths], ([], [".record"]))
+            self.assertLess(sum(path.stat().st_size for path in paths), 1000)
+
     def query_status(self) -> str:
         return self.run_spray("status", self.address, "--token-file=token")
 

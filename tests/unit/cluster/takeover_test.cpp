@@ -3,24 +3,27 @@
 #include <fstream>
 
 #include "base/files.hpp"
-#include "cluster/coordinator/record_publisher.hpp"
-#include "cluster/coordinator/record_survey.hpp"
-#include "cluster/worker/record_holder.hpp"
+#include "cluster/checkpoint/checkpoint_store.hpp"
+#include "cluster/coordinator/record_consensus.hpp"
 #include "support/temporary_directory.hpp"
 #include "unit/cluster/null_channel.hpp"
 
 namespace spray::cluster {
 namespace {
 
+namespace fs = std::filesystem;
+using ::testing::ElementsAre;
+
 constexpr std::uint64_t kDirectoryId = 5;
-constexpr std::uint64_t kMachineId = 7;
 constexpr std::uint64_t kScenarioChecksum = 6;
+constexpr RecordKey kKey{1, kDirectoryId};
 
 ReplicatedRecord make_record(std::uint64_t run_id, std::uint64_t fencing_epoch,
                              std::vector<std::string> injected_faults = {"fault"}) {
   ReplicatedRecord record;
   record.key = {run_id, kDirectoryId};
   record.version = {fencing_epoch, 1};
+  record.start_epoch = fencing_epoch;
   record.scenario_checksum = kScenarioChecksum;
   record.directory_ids = {kDirectoryId};
   record.injected_faults = std::move(injected_faults);
@@ -30,166 +33,226 @@ ReplicatedRecord make_record(std::uint64_t run_id, std::uint64_t fencing_epoch,
 class RecordSurveyTest : public ::testing::Test {
  protected:
   void add_worker(const std::vector<RecordCopy>& copies) { survey.add_worker(++worker_id, copies); }
+  [[nodiscard]] std::uint64_t select_run_id() const { return survey.select_key().run_id; }
 
   RecordSurvey survey{{99, kDirectoryId, kScenarioChecksum, "", /*is_directory_lost=*/true}};
   std::uint64_t worker_id = 0;
 };
 
-TEST_F(RecordSurveyTest, ARestartedOrEmptyWorkerDoesNotCompleteAMajority) {
-  add_worker({{make_record(1, 10), /*is_from_memory=*/1}});
-  add_worker({{make_record(1, 10), /*is_from_memory=*/0}});
-  add_worker({});
-  EXPECT_FALSE(survey.has_read_quorum(3));
-  EXPECT_FALSE(survey.has_read_quorum(2));
-  EXPECT_TRUE(survey.has_read_quorum(1));
-  add_worker({{make_record(1, 10), /*is_from_memory=*/1}});
-  EXPECT_TRUE(survey.has_read_quorum(3));
-  survey.remove_worker(1);
-  EXPECT_FALSE(survey.has_read_quorum(3));
+TEST_F(RecordSurveyTest, OnlyMostWorkersOutweighANewerRun) {
+  add_worker({{make_record(1, 10), RecordSource::kMemory}});
+  add_worker({{make_record(2, 20)}});
+  EXPECT_EQ(select_run_id(), 2);
+  add_worker({{make_record(1, 10), RecordSource::kMemory}});
+  EXPECT_EQ(select_run_id(), 1);
 }
 
-TEST_F(RecordSurveyTest, HalfOfTheWorkersSufficeOnlyIfThePredecessorHadAll) {
-  ReplicatedRecord record = make_record(1, 10);
-  record.voter_count = 3;
-  add_worker({{record, /*is_from_memory=*/1}});
-  add_worker({{record, /*is_from_memory=*/1}});
-  EXPECT_FALSE(survey.has_read_quorum(4));
-  record.voter_count = 4;
-  ++record.version.revision;
-  add_worker({{record, /*is_from_memory=*/1}});
-  survey.remove_worker(1);
-  EXPECT_TRUE(survey.has_read_quorum(4));
-  survey.remove_worker(2);
-  add_worker({{record, /*is_from_memory=*/0}});
-  EXPECT_FALSE(survey.has_read_quorum(4));
+TEST_F(RecordSurveyTest, AnEndOutdatesItsRunAndThoseThatItSuperseded) {
+  add_worker({{make_record(1, 10)}, {make_record(2, 20)}});
+  ReplicatedRecord end = make_record(2, 21);
+  end.stage = RunStage::kEnded;
+  end.superseded_keys = {kKey};
+  add_worker({{end}});
+  EXPECT_EQ(select_run_id(), 99);
+  add_worker({{make_record(1, 30)}});
+  EXPECT_EQ(select_run_id(), 1);
+}
+
+TEST_F(RecordSurveyTest, ARunWithLiveWorkersElsewhereIsNotTakenOver) {
+  add_worker({{make_record(1, 10)}});
+  add_worker({{make_record(1, 10), RecordSource::kOtherRun}});
+  EXPECT_EQ(select_run_id(), 99);
+  EXPECT_THAT(survey.list_concurrent_keys(), ElementsAre(kKey));
 }
 
 TEST_F(RecordSurveyTest, TheSuccessorsEpochExceedsOneFromAFasterClock) {
   constexpr std::uint64_t kFutureEpoch = std::uint64_t{1} << 62;
-  add_worker({{make_record(1, kFutureEpoch), 0}});
-  const ReplicatedRecord successor = survey.make_successor_record(0, kMachineId);
-  EXPECT_EQ(successor.key.run_id, 1);
-  EXPECT_THROW(require_latest_epoch(make_record(1, kFutureEpoch), successor.key,
-                                    successor.version.fencing_epoch),
+  add_worker({{make_record(1, kFutureEpoch)}});
+  EXPECT_THROW(require_latest_epoch(make_record(1, kFutureEpoch), survey.select_key(),
+                                    draw_fencing_epoch(survey.get_max_epoch())),
                FencedError);
 }
 
-TEST_F(RecordSurveyTest, OnlyARestartInTheSameDirectoryWithoutARivalContinuesTheLineage) {
-  const auto get_fenced_count = [&](std::uint64_t stored_epoch, std::uint64_t machine_id) {
-    return survey.make_successor_record(stored_epoch, machine_id).lineage.fenced_worker_count;
-  };
-  EXPECT_EQ(get_fenced_count(0, kMachineId), CoordinatorLineage::kNoPredecessor);
-  ReplicatedRecord own_record = make_record(1, 30);
-  own_record.lineage = {10, kMachineId, 3};
-  add_worker({{own_record, 1}, {make_record(1, 5), 0}});
-  EXPECT_EQ(get_fenced_count(30, kMachineId), 3);
-  EXPECT_EQ(get_fenced_count(10, kMachineId), 0);
-  EXPECT_EQ(get_fenced_count(30, kMachineId + 1), 0);
-  ReplicatedRecord rival_record = make_record(1, 20);
-  rival_record.lineage = {20, kMachineId + 1, 3};
-  add_worker({{rival_record, 1}});
-  EXPECT_EQ(get_fenced_count(30, kMachineId), 0);
-}
-
-TEST_F(RecordSurveyTest, ATombstoneOutdatesItsRunAndEarlierOnes) {
-  add_worker({{make_record(1, 10), 0}, {make_record(2, 20), 0}});
-  EXPECT_EQ(survey.select_records().at(0).key.run_id, 2);
-  EXPECT_TRUE(survey.has_abandoned_faults({2, kDirectoryId}));
-  ReplicatedRecord tombstone = make_record(2, 21);
-  tombstone.is_finished = 1;
-  add_worker({{tombstone, 0}});
-  EXPECT_TRUE(survey.select_records().empty());
-  EXPECT_FALSE(survey.has_abandoned_faults({3, kDirectoryId}));
-  add_worker({{make_record(3, 30), 0}});
-  EXPECT_EQ(survey.select_records().at(0).key.run_id, 3);
-}
-
-TEST(RecordPublisherTest, AQuorumIsMostOfTheVotersWithOneOnAnotherMachine) {
-  RecordPublisher publisher;
-  for (std::uint64_t id = 0; id < 6; ++id) {
-    WorkerDescription worker;
-    worker.id = id;
-    publisher.add_voter(worker, std::make_shared<NullChannel>(), /*is_on_other_machine=*/id >= 4);
-  }
-  ReplicatedRecord record = make_record(1, 10);
-  publisher.publish_record(record);
-  const auto has_quorum_after = [&](std::uint64_t id, std::uint8_t is_durable) {
-    publisher.handle_reply(id, {record.key, record.version, is_durable, {}});
-    return publisher.has_quorum(record.version.revision);
-  };
-  for (std::uint64_t id = 0; id < 4; ++id) {
-    EXPECT_FALSE(has_quorum_after(id, 1));
-  }
-  EXPECT_FALSE(has_quorum_after(4, 0));
-  EXPECT_TRUE(has_quorum_after(5, 1));
-  publisher.remove_voter(0);
-  EXPECT_TRUE(publisher.has_quorum(record.version.revision));
-  publisher.remove_voter(1);
-  EXPECT_FALSE(publisher.has_quorum(record.version.revision));
-}
-
-class ReplyChannel final : public NullChannel {
- public:
-  void send_shared_message(std::shared_ptr<const Bytes> message) override {
-    replies.push_value(std::get<RecordStored>(
-        decode_message<ReportBody>(ByteSpan(*message).subspan(sizeof(std::uint64_t)))));
-  }
-
-  Mailbox<RecordStored> replies;
-};
-
-// Two workers share the state directory.
-class RecordHolderTest : public ::testing::Test {
+class VoterTest : public ::testing::Test {
  protected:
-  RecordStored store_record(RecordHolder& holder, const ReplicatedRecord& record) {
-    holder.store_record(channel, record);
-    return channel->replies.wait_for_value({}, Clock::now() + std::chrono::minutes{1}).value();
+  [[nodiscard]] Voter start_voter(const std::string& name = "state") const {
+    return {RecordStore(directory.get_path() / name), kKey, /*join_checksum=*/0};
   }
 
   test::TemporaryDirectory directory;
-  RecordStore store{directory.get_path()};
-  Network network{make_credentials("")};
-  ImageService images{network, directory.get_path()};
-  RecordHolder first{directory.get_path(), images};
-  RecordHolder second{directory.get_path(), images};
-  std::shared_ptr<ReplyChannel> channel = std::make_shared<ReplyChannel>();
 };
 
-TEST_F(RecordHolderTest, ALaterEpochOnDiskRefusesTheRecordAndLearnsOfItsPredecessor) {
-  first.offer_records();
-  second.offer_records();
-  EXPECT_EQ(store_record(first, make_record(1, 10)).is_durable, 1);
+TEST_F(VoterTest, ARestartKeepsTheIdThePromiseAndTheRecord) {
+  const Vote vote = start_voter().accept_record(make_record(1, 10));
+  start_voter().promise_epoch(20);
 
-  const RecordStored successor_reply = store_record(second, make_record(1, 20, {}));
-  EXPECT_EQ(successor_reply.is_durable, 1);
-  EXPECT_THAT(successor_reply.other_records.at(0).injected_faults, ::testing::ElementsAre("fault"));
+  Voter voter = start_voter();
+  const Vote refusal = voter.accept_record(make_record(1, 15, {}));
 
-  ReplicatedRecord late_record = make_record(1, 10);
-  ++late_record.version.revision;
-  const RecordStored refusal = store_record(first, late_record);
-  EXPECT_EQ(refusal.is_durable, 0);
-  EXPECT_EQ(refusal.other_records.at(0).version.fencing_epoch, 20);
+  EXPECT_EQ(refusal.voter_id, vote.voter_id);
+  EXPECT_EQ(refusal.promised_epoch, 20);
+  EXPECT_THAT(voter.get_record().injected_faults, ElementsAre("fault"));
 }
 
-TEST(RecordStoreTest, ReadsFormatVersion1) {
-  const test::TemporaryDirectory directory;
-  const RecordStore records(directory.get_path());
-  ASSERT_TRUE(records.write_record(make_record(1, 10)));
-  Bytes body = serialize_values(make_record(1, 10));
-  body.resize(body.size() - sizeof(CoordinatorLineage));
-  replace_private_file(std::filesystem::directory_iterator(directory.get_path())->path(),
-                       serialize_values(std::uint32_t{1}, compute_checksum(body), body));
+TEST_F(VoterTest, ACopyOfTheDiskAndASecondProcessAreOtherVoters) {
+  const std::uint64_t id = start_voter().accept_record(make_record(1, 10)).voter_id;
+  fs::copy(directory.get_path() / "state", directory.get_path() / "copy");
+  const Voter first_voter = start_voter();
 
-  EXPECT_THAT(records.read_records().at(0).injected_faults, ::testing::ElementsAre("fault"));
+  EXPECT_NE(start_voter("copy").promise_epoch(0).voter_id, id);
+  EXPECT_NE(start_voter().promise_epoch(0).voter_id, id);
+}
+
+TEST_F(VoterTest, AnIdWhoseWriteFailedEndsWithItsProcess) {
+  std::optional<Voter> voter = start_voter();
+  const std::uint64_t id = voter->accept_record(make_record(1, 10)).voter_id;
+  const fs::path path = fs::directory_iterator(directory.get_path() / "state")->path();
+  fs::create_directories(path.string() + ".tmp/entry");
+
+  const Vote vote = voter->promise_epoch(20);
+  voter.reset();
+
+  EXPECT_EQ(vote.voter_id, id);
+  EXPECT_EQ(vote.is_durable, 0);
+  EXPECT_THAT(RecordStore(path.parent_path()).read_files().at(0).state.record.injected_faults,
+              ElementsAre("fault"));
+  EXPECT_NE(start_voter().promise_epoch(0).voter_id, id);
+}
+
+class OrderChannel final : public NullChannel {
+ public:
+  void send_shared_message(std::shared_ptr<const Bytes> message) override {
+    orders.push_back(decode_message<Order>(*message));
+  }
+
+  std::vector<Order> orders;
+};
+
+// Workers and coordinators without a network. A worker's id is its index.
+class RecordConsensusTest : public ::testing::Test {
+ protected:
+  struct Head {
+    RecordConsensus consensus;
+    std::map<std::uint64_t, std::shared_ptr<OrderChannel>> channels{};
+  };
+
+  [[nodiscard]] Head start_head(const std::string& name, std::uint32_t worker_count) const {
+    return {{{name == "first" ? kKey.run_id : 99, kDirectoryId, kScenarioChecksum, "", true},
+             directory.get_path() / name,
+             {worker_count, /*resumes=*/true, false, std::chrono::hours{1}}}};
+  }
+
+  Voter& get_voter(std::uint64_t index) {
+    return voters
+        .try_emplace(index, RecordStore(directory.get_path() / std::to_string(index)), kKey, 0)
+        .first->second;
+  }
+
+  void join_workers(Head& head, const std::vector<std::uint64_t>& indices) {
+    for (const std::uint64_t index : indices) {
+      JoinRequest request;
+      request.worker.id = index + 1;
+      request.worker.coordinator_address_count = 2;
+      if (const ReplicatedRecord& record = get_voter(index).get_record();
+          record.version != RecordVersion{}) {
+        request.records = {{record}};
+      }
+      head.channels[index] = std::make_shared<OrderChannel>();
+      head.consensus.add_worker(request, head.channels[index], /*is_on_other_machine=*/true);
+    }
+    exchange_messages(head);
+  }
+
+  void lose_workers(Head& head, const std::vector<std::uint64_t>& indices) {
+    for (const std::uint64_t index : indices) {
+      head.channels.erase(index);
+      head.consensus.remove_worker(index + 1);
+    }
+    exchange_messages(head);
+  }
+
+  void exchange_messages(Head& head) {
+    for (int round = 0; round < 8; ++round) {
+      if (head.consensus.is_elected()) {
+        head.consensus.update_voters();
+      } else if (head.consensus.poll_election()) {
+        head.consensus.publish_record();
+      }
+      for (const auto& [index, channel] : head.channels) {
+        for (const Order& order : std::exchange(channel->orders, {})) {
+          Voter& voter = get_voter(index);
+          const auto* const request = std::get_if<RequestVote>(&order);
+          const Vote vote = request != nullptr
+                                ? voter.promise_epoch(request->fencing_epoch)
+                                : voter.accept_record(std::get<StoreRecord>(order).record);
+          head.consensus.handle_reply(index + 1, {vote, {voter.get_record()}});
+        }
+      }
+    }
+  }
+
+  bool try_commit(Head& head) {
+    const std::uint64_t revision = head.consensus.publish_record();
+    exchange_messages(head);
+    return head.consensus.is_committed(revision);
+  }
+
+  test::TemporaryDirectory directory;
+  std::map<std::uint64_t, Voter> voters;
+};
+
+TEST_F(RecordConsensusTest, NewWorkersDoNotCompleteAMajority) {
+  Head first = start_head("first", 3);
+  join_workers(first, {0, 1, 2});
+  lose_workers(first, {1, 2});
+  join_workers(first, {3, 4});
+  EXPECT_FALSE(try_commit(first));
+
+  Head second = start_head("second", 3);
+  join_workers(second, {1, 5, 6});
+  EXPECT_FALSE(second.consensus.is_elected());
+  join_workers(second, {2});
+  EXPECT_TRUE(try_commit(second));
+  EXPECT_THROW(join_workers(first, {1}), FencedError);
+}
+
+TEST_F(RecordConsensusTest, EveryWorkerCanBeReplacedInTurn) {
+  Head first = start_head("first", 3);
+  join_workers(first, {0, 1, 2});
+  for (std::uint64_t index = 0; index < 3; ++index) {
+    lose_workers(first, {index});
+    join_workers(first, {index + 3});
+    EXPECT_TRUE(try_commit(first));
+  }
+
+  Head second = start_head("second", 3);
+  join_workers(second, {0, 1, 2});
+  EXPECT_FALSE(second.consensus.is_elected());
+}
+
+TEST_F(RecordConsensusTest, TheOutputDirectoryBreaksATieAlsoAfterARestart) {
+  {
+    Head first = start_head("first", 2);
+    join_workers(first, {0, 1});
+  }
+  Head first = start_head("first", 2);
+  Head second = start_head("second", 2);
+
+  join_workers(first, {0});
+  join_workers(second, {1});
+
+  EXPECT_TRUE(try_commit(first));
+  EXPECT_FALSE(second.consensus.is_elected());
 }
 
 TEST(RecordStoreTest, OnlyRecomputableFilesOfInactiveRunsExpire) {
-  namespace fs = std::filesystem;
   const test::TemporaryDirectory directory;
   const RecordStore records(directory.get_path());
   const CheckpointStore images(directory.get_path());
-  ASSERT_TRUE(records.write_record(make_record(1, 10)) && images.write_image({1, 1, 0}, {}));
-  ASSERT_TRUE(records.write_record(make_record(2, 10, {})) && images.write_image({3, 1, 0}, {}));
+  for (const ReplicatedRecord& record : {make_record(1, 10), make_record(2, 10, {})}) {
+    Voter(records, record.key, 0).accept_record(record);
+  }
+  ASSERT_TRUE(images.write_image({1, 1, 0}, {}) && images.write_image({3, 1, 0}, {}));
   std::ofstream(directory.get_path() / "notes.leaf") << "a user's file";
   for (const auto& entry : fs::directory_iterator(directory.get_path())) {
     fs::last_write_time(entry, fs::file_time_type::clock::now() - std::chrono::days{31});
@@ -198,8 +261,8 @@ TEST(RecordStoreTest, OnlyRecomputableFilesOfInactiveRunsExpire) {
 
   records.remove_expired_files();
 
-  ASSERT_EQ(records.read_records().size(), 1);
-  EXPECT_EQ(records.read_records().front().key.run_id, 1);
+  ASSERT_EQ(records.read_files().size(), 1);
+  EXPECT_EQ(records.read_files().front().state.record.key.run_id, 1);
   EXPECT_THAT(images.list_images(),
               ::testing::UnorderedElementsAre(ImageId{3, 1, 0}, ImageId{3, 2, 0}));
   EXPECT_TRUE(fs::exists(directory.get_path() / "notes.leaf"));

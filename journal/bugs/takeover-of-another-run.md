@@ -1,0 +1,14 @@
+# A run took over another run
+
+Found by independent tests.
+
+**Symptoms.** A new run inherited the fault of a finished, discarded, cancelled or live run with the same directory name, or waited for that run's workers. A predecessor finished without its finished successor's fault.
+The end of a copy deleted the original's record. A control run continued the control of other faults, and its images stayed on a worker that had missed its end.
+
+**Cause.** The end of a run was stored only if the last coordinator happened to know of an absent worker. Discarding stored nothing, live runs held no lock, and records were removed by run id alone.
+A control run's checksum omitted the faults that it is judged by.
+
+**Fix.** A record stores its end and the runs that it supersedes, and its live voters lock it: see [the protocol](../../src/cluster/takeover.md). The control's checksum covers its faults.
+The Slurm script has a state directory for each job.
+
+**Tests.** `cluster_run_selection_test.py`, `RecordSurveyTest`.
