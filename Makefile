@@ -10,7 +10,8 @@ CONFIGURE_OPTIMIZED := profile=$(if $(filter 1,$(PGO)),$$(scripts/train-profile 
 	$(CONFIGURE) -DSPRAY_PROFILE_INPUT="$$profile"
 BUILD := cmake --build --preset release --parallel $(JOBS)
 
-.PHONY: build pgo demo test lint bench compare install package torch test-torch clean configure-torch
+.PHONY: build pgo demo test lint bench compare install package torch test-torch lint-torch clean \
+	configure-torch build-torch-tests
 .NOTPARALLEL:
 
 build:
@@ -59,12 +60,19 @@ torch: configure-torch
 	cmake --build build-torch --parallel $(JOBS) --target spray_torch
 	cmake --install build-torch --component torch
 
-test-torch: configure-torch
-	cmake --build build-torch --parallel $(JOBS) --target spray_torch spray
+test-torch: build-torch-tests
 	ctest --test-dir build-torch/tests/system/torch --output-on-failure --parallel $(JOBS)
 
+lint-torch:
+	@scripts/install-dependencies build lint
+	cmake --preset lint -B build-torch-lint -DSPRAY_TORCH_PYTHON="$$(command -v '$(PYTHON)')" >/dev/null
+	printf '%s\n' src/host/torch/*.cpp | xargs -n 1 -P $(JOBS) clang-tidy-19 --quiet -p build-torch-lint
+
 clean:
-	rm -rf build build-asan build-tsan build-lint build-baseline build-torch
+	rm -rf build build-asan build-tsan build-lint build-baseline build-torch build-torch-lint
+
+build-torch-tests: configure-torch
+	cmake --build build-torch --parallel $(JOBS) --target spray_torch spray
 
 configure-torch:
 	@scripts/install-dependencies build test

@@ -29,10 +29,12 @@ class TorchLoad:
         variables = {"PYTHONPATH": str(bed.binary_directory.parent / "python")}
         if "SPRAY_CLUSTER" not in get_variables(0):
             variables["SPRAY_TORCH_THREADS"] = bed.random.choice("123")
+        mode = bed.random.choice(("random", "repeated"))
+        bed.log_action(f"{self._name} has a {mode} load")
         self._ranks = [
             bed.start_program(
                 *(f"{self._name}-{rank}", os.environ[PYTHON_VARIABLE], "-B", str(script)),
-                *map(str, (self._directory, rank, RANK_COUNT, seed)),
+                *map(str, (self._directory, rank, RANK_COUNT, seed, mode)),
                 variables=variables | get_group_variables(get_variables, rank),
             )
             for rank in range(RANK_COUNT)

@@ -1,9 +1,12 @@
 """One rank that calls random operations of the PyTorch back end, until DIRECTORY/stop exists.
 
-Usage: torch_rank.py DIRECTORY RANK RANK_COUNT SEED
+Usage: torch_rank.py DIRECTORY RANK RANK_COUNT SEED random|repeated
 
 Every rank can compute every rank's input, and so its own expected results. It prints one line for
 each round, and ends with FAILED_GROUP_STATUS if an operation raises an error. SIGUSR1 aborts the group.
+
+A repeated load has one operation of one size, with new values each time. Stale data then has the
+expected size and signature, so that the back end's own checks cannot mask a false success.
 """
 
 import functools
@@ -21,6 +24,7 @@ import torch.distributed as distributed
 
 FAILED_GROUP_STATUS = 4
 WRONG_RESULT_STATUS = 5
+MISMATCH_TEXTS = ("another collective", "sizes and data types must be equal")
 MAX_ELEMENT_COUNT = 1 << 20
 ELEMENT_TYPES = (torch.int32, torch.int64, torch.uint8, torch.float32, torch.float64, torch.bfloat16)
 REDUCTIONS = {"SUM": torch.add, "MIN": torch.minimum, "MAX": torch.maximum, "PRODUCT": torch.mul}
@@ -32,8 +36,8 @@ Pending = tuple[list[Any], list[Tensor], list[Tensor]]  # The works, outputs and
 class Operation:
     """Each public method starts one. All ranks draw the same parameters from `seed`."""
 
-    def __init__(self, seed: int, max_element_count: int) -> None:
-        self._seed = seed
+    def __init__(self, seed: int, value_seed: int, max_element_count: int) -> None:
+        self._seed = value_seed
         self._random = random.Random(seed)
         self._rank: int = distributed.get_rank()
         self._ranks = range(distributed.get_world_size())
@@ -122,8 +126,10 @@ def report_defect(text: str) -> None:
     os._exit(WRONG_RESULT_STATUS)
 
 
-def check_failed_group(operations: list[Pending]) -> None:
+def check_failed_group(operations: list[Pending], error: RuntimeError) -> None:
     """Every operation must have ended, and later ones must fail."""
+    if any(text in str(error) for text in MISMATCH_TEXTS):
+        report_defect("the back end reports a mismatch, although the ranks' calls agree")
     for works, _, _ in operations:
         for work in works:
             try:
@@ -142,18 +148,22 @@ def check_failed_group(operations: list[Pending]) -> None:
         report_defect("an output changed after its operation had failed")
 
 
-def run_rounds(directory: Path, seed: int) -> None:
+def run_rounds(directory: Path, seed: int, is_repeated: bool) -> None:
     generator = random.Random(seed)
     starters: list[Callable[[Operation], Pending]]
     starters = [method for name, method in vars(Operation).items() if name.startswith("start_")]
+    if is_repeated:
+        starters = [generator.choice(starters)]
     max_element_count = MAX_ELEMENT_COUNT >> (4 if "SPRAY_CLUSTER" in os.environ else 0)
     is_stopping = torch.zeros(1)
     while not is_stopping.item():
         operations: list[Pending] = []
         try:
-            round_starters = generator.choices(starters, k=generator.choice((1, 4, 12)))
+            round_starters = generator.choices(starters, k=12 if is_repeated else generator.choice((1, 4, 12)))
             for starter in round_starters:
-                operations.append(starter(Operation(generator.getrandbits(24), max_element_count)))
+                value_seed = generator.getrandbits(24)
+                operation = Operation(seed if is_repeated else value_seed, value_seed, max_element_count)
+                operations.append(starter(operation))
             for starter in round_starters:
                 works, outputs, expected_outputs = operations[0]
                 for work in works:
@@ -166,18 +176,18 @@ def run_rounds(directory: Path, seed: int) -> None:
             distributed.all_reduce(is_stopping)
         except RuntimeError as error:
             print(error, flush=True)
-            check_failed_group(operations)
+            check_failed_group(operations, error)
             sys.exit(FAILED_GROUP_STATUS)
 
 
 def main() -> None:
     directory = Path(sys.argv[1])
-    rank, rank_count, seed = map(int, sys.argv[2:])
+    rank, rank_count, seed = map(int, sys.argv[2:5])
     torch.set_num_threads(1)
     store = distributed.FileStore(str(directory / "store"), rank_count)
     distributed.init_process_group("spray", store=store, rank=rank, world_size=rank_count)
     signal.signal(signal.SIGUSR1, lambda *_: distributed.group.WORLD.abort())
-    run_rounds(directory, seed)
+    run_rounds(directory, seed, is_repeated=sys.argv[5] == "repeated")
     distributed.destroy_process_group()
 
 

@@ -16,3 +16,10 @@ foreach(name IN ITEMS SlowInterfaceTest SlowMatchingTest SlowExitTest SlowTraini
   set_tests_properties(torch.${name} PROPERTIES ENVIRONMENT "${variables}" PROCESSORS 4
                                                 SKIP_REGULAR_EXPRESSION "skipped 'needs")
 endforeach()
+
+add_test(NAME checker.torch_ended_ranks.Slow
+         COMMAND Python3::Interpreter -B ${PROJECT_SOURCE_DIR}/tests/checker/check_promises.py
+                 --binary-directory $<TARGET_FILE_DIR:spray> torch_ended_ranks)
+set_tests_properties(
+  checker.torch_ended_ranks.Slow PROPERTIES ENVIRONMENT SPRAY_TORCH_PYTHON=${SPRAY_TORCH_PYTHON}
+                                            PROCESSORS 4 SKIP_RETURN_CODE 77)
