@@ -1,6 +1,7 @@
 #include "host/torch/reduction.hpp"
 
 #include <ATen/ATen.h>
+#include <ATen/Dispatch.h>
 
 namespace spray::torch_backend {
 namespace {
@@ -12,17 +13,15 @@ using Operator = c10d::ReduceOp::RedOpType;
 // `output` may be either operand.
 void combine_tensors(Operator operation, at::Tensor& output, const at::Tensor& partial,
                      const at::Tensor& local) {
-  // Like Gloo, MIN and MAX keep the local value unless the comparison holds. That decides the
-  // result for NaN, and for zeros of both signs.
   switch (operation) {
     case Operator::PRODUCT:
       at::mul_out(output, partial, local);
       break;
     case Operator::MIN:
-      at::where_out(output, partial < local, partial, local);
+      at::minimum_out(output, partial, local);
       break;
     case Operator::MAX:
-      at::where_out(output, local < partial, partial, local);
+      at::maximum_out(output, partial, local);
       break;
     case Operator::BAND:
       at::bitwise_and_out(output, local, partial);
@@ -101,6 +100,18 @@ Reduction make_unsigned_reduction(Operator operation, unsigned divisor) {
   });
 }
 
+// Like Gloo, it keeps the local value unless the comparison holds. That decides the result for NaN,
+// and for zeros of both signs.
+template <typename Value>
+Reduction make_float_extremum(Operator operation) {
+  if (operation == Operator::MIN) {
+    return make_element_reduction<Value>(
+        [](Value partial, Value local, bool) { return partial < local ? partial : local; });
+  }
+  return make_element_reduction<Value>(
+      [](Value partial, Value local, bool) { return local < partial ? partial : local; });
+}
+
 // Gloo adds the bytes, and PyTorch reads any but 0 as true. Unlike Gloo's, this sum does not wrap
 // to false.
 Reduction make_boolean_sum() {
@@ -122,6 +133,10 @@ Reduction make_reduction(const c10d::ReduceOp& operation, at::ScalarType type, i
   const int divisor = kind == Operator::AVG ? rank_count : 1;
   if (type == at::kBool && kind == Operator::SUM) {
     return make_boolean_sum();
+  }
+  if (at::isFloatingType(type) && (kind == Operator::MIN || kind == Operator::MAX)) {
+    return AT_DISPATCH_FLOATING_TYPES_AND2(at::kHalf, at::kBFloat16, type, "MIN or MAX",
+                                           [&] { return make_float_extremum<scalar_t>(kind); });
   }
   switch (type) {
     case at::kUInt16:
