@@ -78,6 +78,7 @@ bool wait_for_futures(std::unique_lock<std::mutex>& lock, const FutureSequence& 
     if (entry == sequence.futures.end()) {
       return true;
     }
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the wait can erase the entry.
     const std::shared_ptr<PendingFuture> pending = *entry;
     const State state = pending->state;
     const auto has_changed = [&] {

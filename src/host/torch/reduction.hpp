@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ATen/core/LegacyTypeDispatch.h>
+
 #include <torch/csrc/distributed/c10d/Types.hpp>
 
 #include "host/collectives/algorithms.hpp"
