@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <set>
+#include <system_error>
 
 #include "store/names.hpp"
 
@@ -60,6 +61,15 @@ void check_write_access(const AnchoredPath& directory) {
   check_tree_write_access(directory / kControlDirectoryName);
   if (!find_cluster_files(directory).empty()) {
     check_tree_write_access(directory / kClusterDirectoryName);
+  }
+}
+
+bool can_change_cluster_files(const AnchoredPath& directory) {
+  try {
+    require_write_access(directory / kClusterDirectoryName);
+    return true;
+  } catch (const std::system_error&) {
+    return false;
   }
 }
 

@@ -17,6 +17,9 @@ std::vector<std::string> find_cluster_files(const AnchoredPath& directory);
 // Throws std::system_error if `directory`, or a hidden one of spray's in it, is read-only.
 void check_write_access(const AnchoredPath& directory);
 
+// False if .cluster is another user's or is read-only. A finished run is then only reported.
+bool can_change_cluster_files(const AnchoredPath& directory);
+
 // Throws std::system_error if .cluster belongs to another user and would remain: with
 // `keeps_files`, or because it has files that remove_cluster_files leaves. Changes nothing.
 void check_cluster_owner(const AnchoredPath& directory, bool keeps_files);

@@ -20,6 +20,7 @@
 #include "net/channel/log.hpp"
 #include "net/channel/mailbox.hpp"
 #include "net/channel/network.hpp"
+#include "store/cluster_files.hpp"
 
 namespace spray::cluster {
 namespace {
@@ -102,7 +103,9 @@ class Coordinator {
   CoordinatorResult run_to_end() {
     if (const auto failure_count = directory_->get_earlier_failure_count()) {
       dismiss_workers("");
-      if (has_contact_file(directory_->get_path())) {  // The coordinator died after summary.json.
+      // The coordinator may have died after summary.json.
+      if (store::can_change_cluster_files(directory_->get_path()) &&
+          has_contact_file(directory_->get_path())) {
         write_final_status(directory_->get_path(),
                            fmt::format("state: finished\nfinished steps: {0} of {0}\n",
                                        directory_->get_scenario().job.step_count));

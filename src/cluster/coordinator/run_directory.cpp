@@ -70,7 +70,9 @@ RunDirectory::RunDirectory(Scenario scenario, const AnchoredPath& output_directo
   static_cast<RunInputs&>(record_) = {stored.run_id, stored.scenario_checksum,
                                       stored.injected_faults};
   if (get_earlier_failure_count()) {
-    store::remove_local_images(get_path());
+    if (store::can_change_cluster_files(get_path())) {
+      store::remove_local_images(get_path());
+    }
     return;
   }
   validate_faults(record_.injected_faults, get_scenario().fabric);

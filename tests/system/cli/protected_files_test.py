@@ -67,6 +67,17 @@ class ForecastResumeTest(UserFilesTestCase):
 
         self.assert_kept(FORECAST_NAMES, *FORECAST, "--samples=0", "--resume")
 
+    @unittest.skipUnless(shutil.which("strace"), "strace is not installed")
+    def test_it_completes_the_overwrite_of_a_sweep(self) -> None:
+        self.run_spray(*SWEEP)
+        tracer = ("strace", "-o/dev/null", "-Psweep.csv", "-einject=unlinkat:signal=KILL")
+        command = [*tracer, PROGRAM, *FORECAST, "--samples=0", "--overwrite"]
+        self.assertLess(run_program(command, self.directory).returncode, 0)
+
+        self.run_spray(*FORECAST, "--samples=0", "--resume")
+
+        self.assertEqual(list(self.directory.glob("out/sweep.*")), [])
+
     def test_an_emptied_directory_takes_another_job(self) -> None:
         self.run_spray(*FORECAST, "--samples=0")
         for name in FORECAST_NAMES:
@@ -146,7 +157,7 @@ class DamagedSummaryTest(UserFilesTestCase):
         self.assertIn("Missing or empty: writes.csv", self.run_spray(*RUN, "--resume"))
 
 
-class UnfinishedRunTest(UserFilesTestCase):
+class ResumedRunTest(UserFilesTestCase):
     @unittest.skipUnless(os.geteuid() == 0, "needs root, to change an owner")
     def test_another_users_cluster_directory_is_refused_before_any_change(self) -> None:
         self.run_spray(*RUN, "--workers=1")
@@ -156,6 +167,17 @@ class UnfinishedRunTest(UserFilesTestCase):
         for options in ((), ("--control",)):
             self.assert_refused("belongs to another user", *RUN, "--resume", *options)
         self.assert_kept([], *RUN, "--workers=1", "--overwrite")
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root, to change an owner")
+    def test_another_users_finished_run_is_reported(self) -> None:
+        self.run_spray(*RUN, "--workers=1")
+        os.chown(self.directory / "out/.cluster", OTHER_USER_ID, -1)
+        launcher = ("setpriv", "--bounding-set=-dac_override,-dac_read_search")
+
+        result = run_program([*launcher, PROGRAM, *RUN, "--resume"], self.directory)
+
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertIn("finished already", result.stdout)
 
     def fill_disk(self, max_size: int, *options: str) -> None:
         """Runs until a file reaches `max_size`, and lets the record cover only the first step."""

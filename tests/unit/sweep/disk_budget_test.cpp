@@ -19,5 +19,18 @@ TEST(DiskBudgetTest, AResumedRunNeedsOnlyWhatItHasNotWritten) {
   EXPECT_EQ(budget.compute_required_size(), 1300 + budget.get_margin_size());
 }
 
+TEST(DiskBudgetTest, TheSweepMayGrow) {
+  std::vector<RunShape> shapes(1);
+  shapes[0].output_size = 1000;
+  Sweep sweep;
+  sweep.runs.push_back({.name = "run", .point_index = 0, .seed = 1, .stored_size = 700});
+  const DiskBudget budget(sweep, shapes);
+
+  sweep.runs.reserve(100);
+  sweep.runs.front().stored_size = 900;
+
+  EXPECT_EQ(budget.compute_required_size(), 100 + budget.get_margin_size());
+}
+
 }  // namespace
 }  // namespace spray::sweep
