@@ -12,3 +12,6 @@ A control run's checksum omitted the faults that it is judged by.
 The Slurm script has a state directory for each job.
 
 **Tests.** `cluster_run_selection_test.py`, `RecordSurveyTest`.
+
+A review of the new protocol found that a copy with the original's name, resumed on other voters, stored an end that took a later fault from the original. A copy beside the original's live workers
+now gets a key of its own, and a directory reopens a seal of other voters that lacks one of its faults.

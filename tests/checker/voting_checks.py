@@ -20,7 +20,7 @@ from takeover_checks import PORT, TakeoverCluster, TakeoverFaults
 from test_bed import TestBed, Violation, wait_until
 from virtual_machines import Machine
 
-COMMAND = ["run", "job.toml", "--set=job.steps=80"]
+COMMAND = ["run", "job.toml", "--set=job.steps=200"]
 JOB_COUNT = 2
 ACTION_COUNT = 4
 
@@ -191,7 +191,12 @@ class VotingFaults(TakeoverFaults):
                 raise Violation(f"18: the neighbor has the foreign faults {probabilities}")
 
     def finish_copy(self) -> None:
-        output = self._cluster.bed.directory / f"copy{len(self._cluster.bed.processes)}"
+        name = self._random.choice(("results", "variant"))
+        output = self._cluster.bed.directory / f"copy{len(self._cluster.bed.processes)}" / name
+        output.parent.mkdir()
+        self._supervised_cluster.confirm_fault()
+        if self._cluster.finished_indices:
+            return
 
         def copy_and_finish() -> None:
             results = self._supervised_cluster.get_results(self._get_coordinator_index())

@@ -54,6 +54,8 @@ struct ReplicatedRecord {
   // Both are sorted. A decision needs a majority of each that is not empty.
   std::vector<std::uint64_t> voter_ids;
   std::vector<std::uint64_t> next_voter_ids;
+  // Drawn whenever voters are chosen without a majority of earlier ones.
+  std::uint64_t lineage_id = 0;
   std::uint8_t is_established = 0;         // A majority has stored an earlier revision.
   std::uint8_t has_several_addresses = 0;  // In the --join of any worker so far.
 
@@ -67,8 +69,9 @@ struct ReplicatedRecord {
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(key, version, scenario_checksum, role, directory_ids, expected_worker_count,
-            injected_faults, build_id, progress, stage, voter_ids, next_voter_ids, is_established,
-            has_several_addresses, start_epoch, adopts_records, superseded_keys, concurrent_keys);
+            injected_faults, build_id, progress, stage, voter_ids, next_voter_ids, lineage_id,
+            is_established, has_several_addresses, start_epoch, adopts_records, superseded_keys,
+            concurrent_keys);
   }
 };
 

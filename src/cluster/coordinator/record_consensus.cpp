@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "net/channel/authentication.hpp"
 #include "net/channel/log.hpp"
 
 namespace spray::cluster {
@@ -16,6 +17,12 @@ std::size_t count_common_ids(const VoterIds& ids, const VoterIds& other_ids) {
   VoterIds common_ids;
   std::ranges::set_intersection(ids, other_ids, std::back_inserter(common_ids));
   return common_ids.size();
+}
+
+std::vector<std::string> sort_faults(const ReplicatedRecord& record) {
+  std::vector<std::string> faults = record.injected_faults;
+  std::ranges::sort(faults);
+  return faults;
 }
 
 bool is_any_vote(const Vote& /*vote*/) { return true; }
@@ -60,7 +67,7 @@ RecordConsensus::RecordConsensus(RecordQuery query, const AnchoredPath& cluster_
     }
   }
   if (!copies.empty()) {
-    survey_.add_worker(/*worker_id=*/0, copies);
+    survey_.add_worker(RecordSurvey::kOutputDirectoryId, copies);
   }
 }
 
@@ -205,7 +212,16 @@ void RecordConsensus::win_election(bool keeps_voters) {
       key_, requested_epoch_ != 0 && requested_epoch_ == max_epoch ? requested_epoch_
                                                                    : draw_fencing_epoch(max_epoch));
   record_->expected_worker_count = options_.expected_worker_count;
-  if (!keeps_voters) {
+  // A copy of this directory may have sealed the run on other voters, without this one's faults.
+  if (record_->stage != RunStage::kOpen && directory_voter_) {
+    const ReplicatedRecord& own_record = directory_voter_->get_record();
+    if (own_record.lineage_id != record_->lineage_id &&
+        !std::ranges::includes(sort_faults(*record_), sort_faults(own_record))) {
+      record_->stage = RunStage::kOpen;
+    }
+  }
+  if (!keeps_voters && record_->stage != RunStage::kEnded) {
+    record_->lineage_id = generate_id();
     record_->voter_ids.clear();
     record_->next_voter_ids.clear();
   }
@@ -296,6 +312,7 @@ void RecordConsensus::update_voters() {
     if (replaces_voters) {
       log_event(fmt::format("{} are connected; replacing the others", describe_connected_voters()));
       record_->voter_ids.clear();
+      record_->lineage_id = generate_id();
     }
     if (VoterIds ids = choose_voters(); replaces_voters || !ids.empty()) {
       publish_voters(std::move(ids), {});

@@ -31,6 +31,9 @@ std::uint64_t compute_directory_id(const std::filesystem::path& directory) {
   return compute_checksum(serialize_values(path.filename().string()));
 }
 
+RecordSurvey::RecordSurvey(RecordQuery query)
+    : query_(std::move(query)), copy_key_{query_.run_id, generate_id()} {}
+
 void RecordSurvey::add_worker(std::uint64_t worker_id, std::span<const RecordCopy> copies) {
   worker_ids_.insert(worker_id);
   for (const auto& [record, source] : copies) {
@@ -53,6 +56,16 @@ void RecordSurvey::add_record(const ReplicatedRecord& record) {
   if (const auto [entry, is_new] = run.records.try_emplace(record.version, record);
       !is_new && entry->second.progress.empty()) {
     entry->second.progress = record.progress;
+  }
+  // A revision with progress has everything that the earlier ones of its epoch have.
+  std::uint64_t covered_epoch = 0;
+  for (auto entry = run.records.begin(); entry != run.records.end();) {
+    if (entry->first.fencing_epoch == covered_epoch) {
+      entry = run.records.erase(entry);
+      continue;
+    }
+    covered_epoch = entry->second.progress.empty() ? 0 : entry->first.fencing_epoch;
+    ++entry;
   }
   run.has_directory_name |= std::ranges::count(record.directory_ids, query_.directory_id) != 0;
 }
@@ -108,18 +121,21 @@ std::vector<RecordKey> RecordSurvey::list_concurrent_keys() const {
 }
 
 RecordKey RecordSurvey::select_key() const {
-  std::tuple<bool, bool, RecordVersion, RecordKey> best_priority{
-      false, false, {}, {query_.run_id, query_.directory_id}};
+  const RecordKey new_key{query_.run_id, query_.directory_id};
+  std::tuple<bool, bool, bool, RecordVersion, RecordKey> best_priority{
+      false, false, false, {}, runs_.contains(new_key) ? copy_key_ : new_key};
   const auto consider_run = [&](const RecordKey& key, bool is_own_run) {
     const Run& run = runs_.at(key);
     const bool is_awaited = 2 * run.waiting_worker_ids.size() > worker_ids_.size();
     best_priority =
-        std::max(best_priority, {is_own_run, is_awaited, run.get_newest().version, key});
+        std::max(best_priority,
+                 {is_own_run, is_own_run && run.waiting_worker_ids.contains(kOutputDirectoryId),
+                  is_awaited, run.get_newest().version, key});
   };
   for (const auto& [key, run] : runs_) {
-    if (key.run_id == query_.run_id && run.is_match() &&
-        (!query_.is_directory_lost || run.get_newest().is_established != 0)) {
-      consider_run(key, /*is_own_run=*/true);
+    if (key.run_id == query_.run_id && run.is_match() && !run.is_concurrent()) {
+      consider_run(key, /*is_own_run=*/!query_.is_directory_lost ||
+                            run.get_newest().is_established != 0 || has_ended(key));
     }
   }
   if (query_.is_directory_lost) {

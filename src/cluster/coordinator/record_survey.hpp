@@ -39,7 +39,10 @@ struct RecordQuery {
 // Decides which of the runs in the workers' records a coordinator continues. It does no I/O.
 class RecordSurvey {
  public:
-  explicit RecordSurvey(RecordQuery query) : query_(std::move(query)) {}
+  // The `worker_id` of the output directory's records.
+  static constexpr std::uint64_t kOutputDirectoryId = 0;
+
+  explicit RecordSurvey(RecordQuery query);
 
   [[nodiscard]] const RecordQuery& get_query() const { return query_; }
 
@@ -88,6 +91,7 @@ class RecordSurvey {
   [[nodiscard]] bool is_superseded(const ReplicatedRecord& record) const;
 
   RecordQuery query_;
+  RecordKey copy_key_;  // For a copy, with the same name, of a live run's directory.
   std::map<RecordKey, Run> runs_;
   std::set<std::uint64_t> worker_ids_;
 };

@@ -405,7 +405,7 @@ std::optional<ReplicatedRecord> make_missing_end_record(const RunDirectory& dire
   const RunRecord& run = directory.get_record();
   RecordSurvey survey({run.run_id, compute_directory_id(directory.get_path().get_path()),
                        run.scenario_checksum, ""});
-  survey.add_worker(/*worker_id=*/0, copies);
+  survey.add_worker(/*worker_id=*/1, copies);
   const std::vector<const ReplicatedRecord*> records = survey.list_records(survey.select_key());
   if (records.empty()) {
     return std::nullopt;

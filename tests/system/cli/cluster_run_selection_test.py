@@ -105,6 +105,33 @@ class SlowOtherRunTest(SelectionTestCase):
 
         self.assert_fault_count(1, 1)
 
+    def finish_copy_of_paused_run(self, copy_worker_index: int) -> None:
+        """The copy has the original's name, and lacks its second fault."""
+        coordinator, worker = self.start_faulty_run((0,))
+        coordinator.send_signal(signal.SIGSTOP)
+        shutil.copytree(self.directory / "machine0", self.directory / "machine1")
+        client = self.start_spray("inject", self.address, *FAULT)
+        coordinator.send_signal(signal.SIGCONT)
+        self.assertEqual(client.wait_for_exit(), 0, client.log)
+        coordinator.kill_process()
+        self.finish_run(self.start_run(1, (copy_worker_index,)))
+        worker.kill_process()
+
+    def test_a_copy_of_the_same_name_beside_live_workers_is_separate(self) -> None:
+        self.finish_copy_of_paused_run(copy_worker_index=0)
+        shutil.rmtree(self.directory / "machine0")
+
+        self.finish_run(self.start_run(0, (0,)))
+
+        self.assert_fault_count(0, 2)
+
+    def test_the_end_of_a_copy_on_other_workers_removes_no_fault(self) -> None:
+        self.finish_copy_of_paused_run(copy_worker_index=1)
+
+        self.finish_run(self.start_run(0, (1,)))
+
+        self.assert_fault_count(0, 2)
+
     def test_a_control_run_of_other_faults_is_not_taken_over(self) -> None:
         self.start_joined_worker(0)
         coordinator = self.start_machine(0, 1, "--control", *ENDLESS_OPTIONS)
