@@ -118,6 +118,9 @@ class WriteQueue {
     is_stopped_ = true;
   }
 
+  // Of the newest write. Requires !is_empty().
+  void raise_priority(WritePool& pool) { pool[newest_].priority = priority_ = Priority::kHigh; }
+
   // The write that holds `sequence`, or kNoIndex if that is acknowledged or was never sent.
   [[nodiscard]] std::uint32_t find_write(const WritePool& pool, std::uint32_t sequence) const;
 

@@ -58,14 +58,17 @@ class SimulatedBackend final : public backend::Backend {
     std::packaged_task start_network([&] { network_.emplace(credentials); });
     backend::start_library_thread("spray-cluster", std::ref(start_network)).join();
     start_network.get_future().get();
-    network_->post_task([this] { monitor_->exclude_thread(); });
+    network_->post_task([this] {
+      backend::allocate_exception_state();
+      monitor_->exclude_thread();
+    });
 
     Lock lock(mutex_);
     cluster::ChannelHandlers handlers{
         [this](const cluster::Bytes& message) { handle_message(message); },
         [this](cluster::CloseReason reason, const std::string& description) {
           const Lock close_lock(mutex_);
-          record_failure(reason, description);
+          handle_close(reason, description);
         },
         [this] { handle_drain(); }};
     handlers.writes_synchronously = true;  // As for `confirmation_channel_`, which can fail.
@@ -89,6 +92,7 @@ class SimulatedBackend final : public backend::Backend {
     Lock lock(mutex_);
     is_closing_ = true;
     try {
+      check_failure();
       const CallScope call(*monitor_);
       writes_.fail_writes();
       send_request(lock, {.kind = CommandKind::kClose});
@@ -117,15 +121,12 @@ class SimulatedBackend final : public backend::Backend {
       return false;
     }
     send_request(lock, {.kind = CommandKind::kRegister, .key = key, .size = memory.size()});
-    if (failure_) {
-      regions_.erase(key);
-      std::rethrow_exception(failure_);
-    }
+    check_failure();
     return true;
   }
 
   // The placements that the NIC made before it revoked the region arrive before its reply.
-  bool revoke_region(spray_key key) override {
+  bool revoke_region(spray_key key) override try {
     const CallScope call(*monitor_);
     Lock lock(mutex_);
     const auto entry = regions_.find(key);
@@ -135,6 +136,10 @@ class SimulatedBackend final : public backend::Backend {
     send_request(lock, {.kind = CommandKind::kRevoke, .key = key});
     regions_.erase(key);
     return true;
+  } catch (const std::exception&) {
+    const Lock lock(mutex_);
+    record_failure(std::current_exception());
+    return true;  // A failed endpoint changes no byte of any region.
   }
 
   spray_peer connect_peer(const spray_address& address) override {
@@ -153,7 +158,7 @@ class SimulatedBackend final : public backend::Backend {
     }
     const Lock lock(mutex_);
     check_failure();
-    writes_.add_peer(peer.client, peer.nic);
+    run_or_fail([&] { writes_.add_peer(peer.client, peer.nic); });
     writes_.clear_error_state(peer.client);
     return peer.client;
   }
@@ -195,10 +200,12 @@ class SimulatedBackend final : public backend::Backend {
                                      write.size, nic::kMaxClientWriteSize));
       }
     }
-    for (const spray_write& write : writes) {
-      writes_.post_write(write);
-    }
-    schedule_upload();
+    run_or_fail([&] {
+      for (const spray_write& write : writes) {
+        writes_.post_write(write);
+      }
+      schedule_upload();
+    });
     if (!completions_.empty()) {
       state_change_.notify_all();
     }
@@ -230,10 +237,14 @@ class SimulatedBackend final : public backend::Backend {
     completions_.erase(completions_.begin(),
                        completions_.begin() + static_cast<std::ptrdiff_t>(count));
     // A state from before this call is obsolete. Other blocked calls may now stay blocked.
-    if (!reported_state_) {
-      request_state();
+    if (!failure_) {
+      run_or_fail([this] {
+        if (!reported_state_) {
+          request_state();
+        }
+        send_confirmations();
+      });
     }
-    send_confirmations();
     return count;
   }
 
@@ -269,7 +280,7 @@ class SimulatedBackend final : public backend::Backend {
   Picoseconds read_time(Lock& lock) {
     if (cluster::Clock::now() >= time_expiry_) {
       const std::uint64_t request_count = ++time_request_count_;
-      send_message(TimeRequest{});
+      run_or_fail([this] { send_message(TimeRequest{}); });
       state_change_.wait(lock, [&] { return time_reply_count_ >= request_count || failure_; });
     }
     check_failure();
@@ -296,7 +307,7 @@ class SimulatedBackend final : public backend::Backend {
       network_->post_task([this, request_number, state] {
         const Lock lock(mutex_);
         if (request_number == state_request_number_ && !writes_.has_upload()) {
-          report_state(state);
+          run_or_fail([&] { report_state(state); });
         }
       });
     });
@@ -340,21 +351,47 @@ class SimulatedBackend final : public backend::Backend {
     }
   }
 
-  // Wakes the waiting calls even if an allocation fails.
-  void record_failure(cluster::CloseReason reason, const std::string& description) {
-    failure_ = std::make_exception_ptr(std::bad_alloc());
-    state_change_.notify_all();
-    if (confirmation_channel_) {
-      confirmation_channel_->close();  // The gateway frees the NIC after both channels' ends.
+  // Every step that can throw between two changes goes through this, with the lock. After an
+  // exception the endpoint uploads, places and confirms nothing.
+  void run_or_fail(const auto& function) {
+    check_failure();
+    const std::size_t completion_count = completions_.size();
+    try {
+      function();
+    } catch (const std::exception&) {
+      completions_.resize(completion_count);  // One could be of a write whose post is failing.
+      record_failure(std::current_exception());
+      throw;
     }
-    writes_.fail_writes();
-    if (reason != cluster::CloseReason::kOutOfMemory) {
+  }
+
+  // Keeps the first failure. The gateway frees the NIC after both channels' ends.
+  void record_failure(const std::exception_ptr& failure) noexcept try {
+    if (!failure_) {
+      failure_ = failure;
+      state_change_.notify_all();
+    }
+    channel_->close();
+    if (confirmation_channel_) {
+      confirmation_channel_->close();
+    }
+  } catch (const std::bad_alloc&) {
+    return;  // The gateway's next message throws `failure_`, which closes every channel.
+  }
+
+  // The outstanding writes end with a status, unless an exception has interrupted a step.
+  void handle_close(cluster::CloseReason reason, const std::string& description) {
+    run_or_fail([&] {
+      if (reason == cluster::CloseReason::kOutOfMemory) {
+        throw std::bad_alloc();
+      }
+      writes_.fail_writes();
       const std::string message =
           fmt::format("simulated cluster {}: {}", cluster_name_, description);
-      failure_ = reason == cluster::CloseReason::kRefused
-                     ? std::make_exception_ptr(InputError(message))
-                     : std::make_exception_ptr(RunError(message));
-    }
+      record_failure(reason == cluster::CloseReason::kRefused
+                         ? std::make_exception_ptr(InputError(message))
+                         : std::make_exception_ptr(RunError(message)));
+    });
   }
 
   void wait_for_request(Lock& lock, std::uint64_t request_number) {
@@ -365,8 +402,10 @@ class SimulatedBackend final : public backend::Backend {
   // Returns when the NIC has applied `command`, or the connection has ended.
   void send_request(Lock& lock, const nic::ClientCommand& command) {
     const std::uint64_t request_number = ++last_request_number_;
-    send_message(RegionRequest{request_number, command});
-    request_state();
+    run_or_fail([&] {
+      send_message(RegionRequest{request_number, command});
+      request_state();
+    });
     wait_for_request(lock, request_number);
   }
 
@@ -394,10 +433,13 @@ class SimulatedBackend final : public backend::Backend {
     }
     network_->post_task([this] {
       Lock lock(mutex_);
-      WriteBatch batch = writes_.take_batch();
-      batch.restart_count = restart_count_;
-      uncredited_size_ += get_charged_size(batch);
-      request_state();
+      WriteBatch batch;
+      run_or_fail([&] {
+        batch = writes_.take_batch();
+        batch.restart_count = restart_count_;
+        uncredited_size_ += get_charged_size(batch);
+        request_state();
+      });
       lock.unlock();
       is_batch_queued_ = true;
       send_message(std::move(batch));
@@ -409,7 +451,7 @@ class SimulatedBackend final : public backend::Backend {
     if (std::exchange(is_batch_queued_, false)) {
       const Lock lock(mutex_);
       is_upload_scheduled_ = false;
-      schedule_upload();
+      run_or_fail([this] { schedule_upload(); });
     }
   }
 
@@ -433,9 +475,9 @@ class SimulatedBackend final : public backend::Backend {
       channel_->set_liveness(liveness_);
     } else {
       channel_->close();
-      record_failure(reply.is_input_error ? cluster::CloseReason::kRefused
-                                          : cluster::CloseReason::kDisconnected,
-                     reply.error);
+      handle_close(reply.is_input_error ? cluster::CloseReason::kRefused
+                                        : cluster::CloseReason::kDisconnected,
+                   reply.error);
     }
   }
 
@@ -449,16 +491,18 @@ class SimulatedBackend final : public backend::Backend {
     Lock lock(mutex_);
     const std::uint64_t earlier_request_number = answered_request_number_;
     const std::uint64_t earlier_event_count = event_count_;
-    for (const GatewayMessage& message : messages) {
-      std::visit([this](const auto& body) { handle_body(body); }, message);
-    }
-    send_confirmations();
-    const bool is_queried = std::exchange(is_queried_, false);
-    if (std::exchange(has_woken_program_, false) || is_queried) {
-      request_state(is_queried);
-    } else if (event_count_ != earlier_event_count && reported_state_) {
-      report_state(*reported_state_);  // The program does not notice a placement.
-    }
+    run_or_fail([&] {
+      for (const GatewayMessage& message : messages) {
+        std::visit([this](const auto& body) { handle_body(body); }, message);
+      }
+      send_confirmations();
+      const bool is_queried = std::exchange(is_queried_, false);
+      if (std::exchange(has_woken_program_, false) || is_queried) {
+        request_state(is_queried);
+      } else if (event_count_ != earlier_event_count && reported_state_) {
+        report_state(*reported_state_);  // The program does not notice a placement.
+      }
+    });
     if (!completions_.empty() || answered_request_number_ != earlier_request_number) {
       lock.unlock();
       state_change_.notify_all();

@@ -167,9 +167,11 @@ void Channel::handle_notification(Notification notification, std::uint64_t size)
 
 void Channel::handle_peer_status(PeerStatus status) {
   if (status == PeerStatus::kWaiting) {
-    writes_.append_status(PeerStatus::kAlive);  // A failed side drops it, and reports instead.
-  } else if (status == PeerStatus::kAlive) {
+    // A failed side drops it, and reports instead.
+    writes_.append_status(context_.is_closing ? PeerStatus::kClosing : PeerStatus::kAlive);
+  } else if (status == PeerStatus::kAlive || status == PeerStatus::kClosing) {
     unanswered_check_count_ = 0;
+    is_peer_closing_ = status == PeerStatus::kClosing;
   } else if (status == PeerStatus::kProbed) {
     receiver_.handle_probe();
   } else if (status == PeerStatus::kBufferFull) {

@@ -75,6 +75,7 @@ class Channel {
   // Whether the channel has failed, and revoke_regions has not been called since.
   [[nodiscard]] bool needs_revocation() const { return has_failed() && !is_failure_handled_; }
 
+  [[nodiscard]] bool is_peer_closing() const { return is_peer_closing_; }
   [[nodiscard]] bool has_outstanding_writes() const { return !writes_.is_empty(); }
   [[nodiscard]] std::size_t get_unobserved_count() const {
     return writes_.get_unobserved_count() + receiver_.get_unprobed_receipt_count();
@@ -139,6 +140,7 @@ class Channel {
   bool has_retried_operation_ = false;  // A refused post or an empty peek, since check_liveness.
   bool is_ring_recalled_ = false;
   bool is_ring_release_due_ = false;
+  bool is_peer_closing_ = false;
   bool has_lost_receive_ = false;
   bool has_peer_lost_transmit_ = false;
   bool has_failed_undirected_receive_ = false;

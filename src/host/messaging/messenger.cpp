@@ -138,7 +138,8 @@ void Messenger::linger_before_close(const std::function<void()>& poll_other_endp
         } else if (!channel.has_outstanding_writes()) {
           wait.idle_time += poll_time;
         }
-        if (wait.idle_time >= context_.settings.linger_timeout) {
+        if (wait.idle_time >=
+            (channel.is_peer_closing() ? kMinLingerTimeout : context_.settings.linger_timeout)) {
           channel.fail_channel(SPRAY_WRITE_TIMEOUT);
           schedule_channel(channel);
         }

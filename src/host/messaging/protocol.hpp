@@ -80,7 +80,7 @@ enum class NotificationKind : std::uint8_t {
   kPeerStatus,    // Value: a PeerStatus.
 };
 
-// The state of the sender's side of a channel, in ascending order of severity.
+// The state of the sender's side of a channel, up to kLostTransmit in ascending order of severity.
 enum class PeerStatus : std::uint8_t {
   kWaiting,     // A liveness check, which asks for the receiver's status.
   kAlive,       // The answer of a side that has not failed.
@@ -89,6 +89,7 @@ enum class PeerStatus : std::uint8_t {
   kBufferExtended,  // Allows injects of kMaxBufferedSize beyond the limit.
   kFailed,          // No send, write or read of the application has failed with the channel so far.
   kLostTransmit,    // One has, so a receive may wait for a message that cannot come.
+  kClosing,         // Replaces kAlive in a close: no further message will be matched.
 };
 
 inline constexpr int kNotificationValueBitCount = 28;

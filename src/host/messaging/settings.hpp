@@ -12,10 +12,13 @@ namespace spray::messaging {
 // Linux gives up a TCP connection after 924 s (tcp_retries2 = 15).
 inline constexpr std::uint32_t kTcpTimeoutMs = 900'000;
 
+// A short timeout of libspray says nothing of how long a live peer computes between two polls.
+inline constexpr std::chrono::milliseconds kMinLingerTimeout{5000};
+
 // What an endpoint takes from the environment and from its owner.
 struct EndpointSettings {
   spray_options options{};
-  // How long a close waits for a peer that answers, but takes no message.
+  // How long a close waits for a peer that answers, but takes no message and is not closing.
   std::chrono::milliseconds linger_timeout{0};
   // Bytes of unmatched messages, beyond kMaxBufferedSize for each peer.
   std::size_t buffer_limit = 0;

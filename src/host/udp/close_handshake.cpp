@@ -11,8 +11,15 @@ namespace {
 // A sender that lacks an ACK asks for it at least once a second. After this long without a packet
 // it has none outstanding, or both directions are down, and the close must not hang in that outage.
 constexpr WallTime::duration kMaxPeerSilence = std::chrono::seconds{10};
+// The same if its host has refused a check meanwhile, which excludes an outage.
+constexpr WallTime::duration kMaxReachablePeerSilence = std::chrono::seconds{5};
 
-// The interval between two rounds is the duration of the close so far, within these bounds.
+// A live sender that lacks an ACK sends a query within this time.
+constexpr WallTime::duration kMaxQueryInterval = std::chrono::seconds{1};
+
+// The interval between two rounds is the duration of the close so far, within these bounds. It has
+// no upper one while no sender asks: each round to an ended host takes an ICMP error that another
+// process may be waiting for.
 constexpr WallTime::duration kMinRoundInterval = std::chrono::milliseconds{2};
 constexpr WallTime::duration kMaxRoundInterval = std::chrono::milliseconds{100};
 
@@ -24,12 +31,25 @@ bool CloseHandshake::is_recent_peer(const Peer& peer, WallTime wall_time) const 
   return wall_time < peer.last_packet_time + std::min(timeout_, kMaxPeerSilence);
 }
 
+// A firewall may refuse some ports. A sender on a reachable host needs nothing more once each plane
+// has carried the ACK twice, unless it still asks.
+bool CloseHandshake::has_ended(NicId id, WallTime wall_time) {
+  const PortState state = port_checker_.check_ports(id);
+  const std::uint32_t copy_count =
+      round_count_ * kPlanesPerRound / sockets_.get_address().plane_count;
+  return (state == PortState::kClosed && copy_count >= 1) ||
+         (state == PortState::kHostRefuses && copy_count >= 2 &&
+          wall_time >= peers_.get_peer(id).last_packet_time + kMaxQueryInterval);
+}
+
 void CloseHandshake::begin_close(Picoseconds now, WallTime wall_time) {
   start_time_ = next_round_time_ = wall_time;
   for (NicId id = 1; peers_.contains_peer(id); ++id) {
     const Peer& peer = peers_.get_peer(id);
     const bool is_recent = is_recent_peer(peer, wall_time);
-    if (peer.has_confirmed_close) {
+    if (peer.has_confirmed_close ||
+        (port_checker_.find_host_refusal(peer) &&
+         wall_time >= peer.last_packet_time + kMaxReachablePeerSilence)) {
       continue;
     }
     if (is_recent && peer.has_sent_data) {
@@ -43,11 +63,12 @@ void CloseHandshake::begin_close(Picoseconds now, WallTime wall_time) {
 std::optional<WallTime> CloseHandshake::queue_acknowledgements(Picoseconds now,
                                                                WallTime wall_time) {
   const bool is_round_due = wall_time >= next_round_time_;
+  bool has_querying_peer = false;
   std::erase_if(unconfirmed_peers_, [&](NicId id) {
     const Peer& peer = peers_.get_peer(id);
-    // One refusal is enough here, since the first round has had no answer either.
+    has_querying_peer |= wall_time < peer.last_packet_time + kMaxQueryInterval;
     return peer.has_confirmed_close || !is_recent_peer(peer, wall_time) ||
-           (is_round_due && round_count_ != 0 && port_checker_.check_ports(id) != 0);
+           (is_round_due && round_count_ != 0 && has_ended(id, wall_time));
   });
   if (unconfirmed_peers_.empty() || wall_time >= start_time_ + timeout_) {
     return std::nullopt;
@@ -62,9 +83,10 @@ std::optional<WallTime> CloseHandshake::queue_acknowledgements(Picoseconds now,
     }
     ++round_count_;
     next_round_time_ =
-        wall_time + std::clamp(wall_time - start_time_, kMinRoundInterval, kMaxRoundInterval);
+        wall_time + std::clamp(wall_time - start_time_, kMinRoundInterval,
+                               has_querying_peer ? kMaxRoundInterval : kMaxPeerSilence);
   }
-  return next_round_time_;
+  return std::min(next_round_time_, wall_time + kMaxRoundInterval);
 }
 
 void CloseHandshake::send_final_acknowledgement(const transport::PacketHeader& ack) const {

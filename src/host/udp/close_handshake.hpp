@@ -33,6 +33,8 @@ class CloseHandshake {
 
  private:
   [[nodiscard]] bool is_recent_peer(const Peer& peer, WallTime wall_time) const;
+  // Sends a port check.
+  [[nodiscard]] bool has_ended(NicId id, WallTime wall_time);
 
   const PlaneSockets& sockets_;
   PeerTable& peers_;

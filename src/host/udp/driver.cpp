@@ -40,6 +40,9 @@ constexpr std::size_t kMaxCompletionCount = std::size_t{2} * SPRAY_MAX_OUTSTANDI
 // Further queries are dropped, and their senders repeat them.
 constexpr std::size_t kMaxDeferredQueryCount = 1 << 16;
 
+// Bounds `max_answer_age_`, so that a long timeout does not delay the search for a route.
+constexpr std::chrono::milliseconds kMaxAnswerAge{2500};
+
 // An outage that removes a neighbor entry, of any host or router on the path, lasts until the next
 // ARP or NDP request. Those are a second apart.
 constexpr Picoseconds kMaxResolutionDelay = std::chrono::milliseconds{1250};
@@ -94,12 +97,13 @@ Driver::Driver(const backend::Options& options)
       profile_(make_profile(options, sockets_)),
       endpoint_(profile_, kLocalNicId),
       evidence_(options.plane_count),
+      drains_(endpoint_, profile_),
       flow_control_(sockets_, peers_, endpoint_, profile_.config),
       route_search_(sockets_, peers_, endpoint_, profile_.config.timeout),
       port_checker_(sockets_, peers_),
-      silence_monitor_(peers_, endpoint_, port_checker_, options.timeout),
+      silence_monitor_(peers_, endpoint_, port_checker_, packs_, options.timeout),
       close_handshake_(sockets_, peers_, endpoint_, port_checker_, options.timeout),
-      max_answer_age_(options.timeout / 2),
+      max_answer_age_(std::min(options.timeout / 2, kMaxAnswerAge)),
       wall_time_(std::chrono::steady_clock::now()),
       clock_(wall_time_, kDefaultNetwork.max_scheduling_delay),
       posts_(endpoint_, flow_control_.get_window_limiter(), completions_, profile_.config.mtu) {}
@@ -129,8 +133,10 @@ spray_peer Driver::connect_peer(const spray_address& address) {
 void Driver::plan_drain(const transport::DrainedComponent& component, Picoseconds delay,
                         Picoseconds duration) {
   advance_clock();
-  const Picoseconds now = clock_.get_time();
-  endpoint_.add_drain(transport::Drain{component, delay, delay + duration}.shift_times(now), now);
+  const WallTime start_time = wall_time_ + std::chrono::ceil<WallTime::duration>(delay);
+  drains_.add_drain(component.plane, start_time,
+                    start_time + std::chrono::ceil<WallTime::duration>(duration));
+  drains_.advance_time(clock_.get_time(), wall_time_);
 }
 
 void Driver::reset_peer(spray_peer peer) {
@@ -294,7 +300,7 @@ void Driver::check_peer(spray_peer peer) const {
 
 void Driver::advance_clock() {
   wall_time_ = std::chrono::steady_clock::now();
-  clock_.advance_time(wall_time_, get_protocol_deadline());
+  drains_.advance_time(clock_.advance_time(wall_time_, get_protocol_deadline()), wall_time_);
 }
 
 void Driver::handle_datagrams(std::span<const ReceivedDatagram> datagrams) {
@@ -481,12 +487,14 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
   peer.last_packet_time = wall_time_;
   if (header.kind == transport::PacketKind::kData) {
     peer.has_sent_data = true;
-    if ((is_closing_ || completions_.get_size() >= kMaxCompletionCount) &&
+    if ((is_closing_ || completions_.get_size() >= kMaxCompletionCount ||
+         peer.abandoned_incarnation == header.incarnation) &&
         !endpoint_.is_placed(header, member.index)) {
       return;
     }
     flow_control_.record_data(header, member.plane, kDatagramHeaderSize + payload.size());
   } else if (header.kind == transport::PacketKind::kAck && header.ack.arrived != 0) {
+    peer.reached_planes = PlaneMask{1} << member.plane;
     flow_control_.get_window_limiter().record_acknowledgement(
         header.source, transport::count_bits(header.ack.arrived));
   } else if (header.kind == transport::PacketKind::kProbeReply) {
@@ -518,6 +526,7 @@ bool Driver::send_batch(bool holds_acks) {
   peers_.complete_addresses();
   const Picoseconds now = clock_.get_time();
   collect_completions();
+  silence_monitor_.release_ended_senders(wall_time_);
   hold_end_time_ = WallTime::max();
   if (!is_closing_) {
     posts_.submit_writes(now, wall_time_);
@@ -526,7 +535,9 @@ bool Driver::send_batch(bool holds_acks) {
   transport::Stripe stripe;
   while (!sender_.is_full() && endpoint_.get_next_deadline() <= now &&
          endpoint_.poll_stripe(now, stripe)) {
-    if (!is_closing_ || !transport::is_data_class(stripe.header)) {
+    // A closing endpoint has discarded its writes, and needs no answer.
+    if (!is_closing_ || stripe.header.kind == transport::PacketKind::kAck ||
+        stripe.header.kind == transport::PacketKind::kProbeReply) {
       add_stripe(stripe);
     }
     has_sent = true;
@@ -600,7 +611,9 @@ void Driver::add_stripe(transport::Stripe& stripe) {
   }
   if (header.kind == transport::PacketKind::kQuery ||
       header.kind == transport::PacketKind::kProbe) {
-    silence_monitor_.check_connection(header.destination, now, wall_time_);
+    if (!silence_monitor_.check_connection(header.destination, now, wall_time_)) {
+      return;
+    }
     if (limiter.is_losing_to_other_senders(header.destination) &&
         wall_time_ < peer.last_packet_time + max_answer_age_) {
       remove_copies(header);

@@ -8,6 +8,7 @@
 #include "host/udp/batch_receiver.hpp"
 #include "host/udp/batch_sender.hpp"
 #include "host/udp/close_handshake.hpp"
+#include "host/udp/drain_timer.hpp"
 #include "host/udp/flow_control.hpp"
 #include "host/udp/fragments.hpp"
 #include "host/udp/pack_receiver.hpp"
@@ -55,7 +56,8 @@ class Driver {
 
   // make_progress is due at this time, or earlier if one of get_poll_descriptors() is readable.
   [[nodiscard]] WallTime get_next_deadline() const {
-    return clock_.convert_to_wall_time(get_protocol_deadline());
+    return std::min({clock_.convert_to_wall_time(get_protocol_deadline()),
+                     drains_.get_next_change_time(), silence_monitor_.get_release_time()});
   }
   [[nodiscard]] std::span<const pollfd> get_poll_descriptors() const {
     return receiver_.get_poll_descriptors();
@@ -134,6 +136,8 @@ class Driver {
   transport::Profile profile_;
   transport::Endpoint endpoint_;
   transport::PlaneEvidenceCounter evidence_;
+  DrainTimer drains_;
+  PackReceiver packs_;
   FlowControl flow_control_;
   RouteSearch route_search_;
   PortChecker port_checker_;
@@ -145,7 +149,6 @@ class Driver {
   ProtocolClock clock_;
   PostQueue::CompletionQueue completions_;
   PostQueue posts_;
-  PackReceiver packs_;
   // The application gets a completion only after the ACK of its write has left.
   std::size_t visible_completion_count_ = 0;
   std::deque<DeferredQuery> deferred_queries_;

@@ -145,6 +145,24 @@ void PackReceiver::handle_revocation(transport::MemoryKey key) {
   }
 }
 
+std::vector<PackReceiver::Sender> PackReceiver::list_senders() const {
+  std::vector<Sender> senders;
+  for (const auto& [id, connection] : connections_) {
+    std::size_t size = 0;
+    for (const KeptPack& pack : connection.packs) {
+      size += sizeof(pack) + pack.payload.capacity();
+    }
+    if (size != 0) {
+      senders.push_back({id, size});
+    }
+  }
+  return senders;
+}
+
+void PackReceiver::release_sender(NicId id) {
+  kept_count_ -= connections_.extract(id).mapped().packs.size();
+}
+
 void PackReceiver::deliver_pack(const transport::Completion& completion,
                                 RingQueue<spray_completion>& completions) {
   Connection& connection = connections_.at(completion.peer);

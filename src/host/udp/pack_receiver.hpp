@@ -21,6 +21,11 @@ namespace spray::udp {
 // is placed again, so that overlapping writes end with the last one posted.
 class PackReceiver {
  public:
+  struct Sender {
+    NicId id;
+    std::size_t kept_size;  // Bytes.
+  };
+
   // Turns the header of a pack into that of its empty write. Returns false if `payload` is
   // malformed. With `is_intact` false the payload is not read, since nothing will be placed.
   [[nodiscard]] static bool convert_header(transport::PacketHeader& header,
@@ -38,6 +43,12 @@ class PackReceiver {
   void restore_order();
 
   void handle_revocation(transport::MemoryKey key);
+
+  [[nodiscard]] bool has_packs() const { return kept_count_ != 0; }
+  // Those that have a kept pack.
+  [[nodiscard]] std::vector<Sender> list_senders() const;
+  // Not within a round. No further data of the sender's current incarnation may be placed.
+  void release_sender(NicId id);
 
   // Takes a receive completion of size 0 from the transport.
   void deliver_pack(const transport::Completion& completion,

@@ -72,6 +72,10 @@ struct Peer {
   WallTime next_keepalive_time;
   WallTime last_packet_time = WallTime::min();  // Of its latest packet of any kind.
   PortChecks port_checks;
+  // The plane of the latest data that it has acknowledged, whose port no firewall rejected.
+  PlaneMask reached_planes = 0;
+  // Its packs of this incarnation were freed, so none of that data is placed any more.
+  std::optional<std::uint32_t> abandoned_incarnation;
   WallTime next_port_check_time;         // Of SilenceMonitor.
   std::uint32_t placed_incarnation = 0;  // Of its latest placed packet.
   bool has_sent_data = false;

@@ -6,23 +6,40 @@
 #include <cstring>
 #include <utility>
 
+#include "transport/bits.hpp"
+
 namespace spray::udp {
 
-PlaneMask PortChecker::check_ports(NicId id) {
+PortState PortChecker::check_ports(NicId id) {
   Peer& peer = peers_.get_peer(id);
   PortChecks& checks = peer.port_checks;
   if (checks.silence_start_time != peer.last_packet_time) {
     checks = {peer.last_packet_time, checks.silence_number + 1};
   }
   receive_refusals();
+  const PlaneMask known_planes = (PlaneMask{1} << peer.known_plane_count) - 1;
+  const PlaneMask planes = is_rate_limited(peer) && (peer.reached_planes & known_planes) != 0
+                               ? peer.reached_planes
+                               : known_planes;
   // A live peer gets one check. On loopback the refusal precedes the end of the send.
-  for (std::uint32_t plane = 0; plane < peer.known_plane_count; ++plane) {
-    if ((checks.refused_planes >> plane & 1U) == 0 && (plane == 0 || checks.refused_planes != 0)) {
+  visit_planes(planes & ~checks.refused_planes, [&](std::uint32_t plane) {
+    if (plane == transport::find_lowest_bit(planes) || checks.refused_planes != 0) {
       send_check(peer, plane);
       receive_refusals();
     }
+  });
+  if ((planes & ~checks.refused_planes) == 0) {
+    return PortState::kClosed;
   }
-  return checks.refused_planes;
+  return checks.refused_planes != 0 || find_host_refusal(peer) ? PortState::kHostRefuses
+                                                               : PortState::kUnknown;
+}
+
+std::optional<PortChecker::HostRefusal> PortChecker::find_host_refusal(const Peer& peer) const {
+  const auto host = host_refusals_.find(peer.plane_addresses[0].get_ip_address());
+  return host != host_refusals_.end() && host->second.time > peer.last_packet_time
+             ? std::optional{host->second}
+             : std::nullopt;
 }
 
 void PortChecker::send_check(const Peer& peer, std::uint32_t plane) try {
@@ -77,6 +94,10 @@ bool PortChecker::receive_refusal(int socket, int flags) {
     Peer& peer = peers_.get_peer(*id);
     if (notice.number == peer.port_checks.silence_number && notice.plane < peer.known_plane_count) {
       peer.port_checks.refused_planes |= PlaneMask{1} << notice.plane;
+      if (is_rate_limited(peer)) {
+        host_refusals_[peer.plane_addresses[0].get_ip_address()] = {
+            *id, std::chrono::steady_clock::now()};
+      }
     }
   }
   return true;

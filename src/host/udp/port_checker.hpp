@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "host/udp/batch_receiver.hpp"
 #include "host/udp/peer_table.hpp"
@@ -8,20 +9,42 @@
 
 namespace spray::udp {
 
+enum class PortState : std::uint8_t {
+  kUnknown,
+  kHostRefuses,  // Its host is reachable: some port there has refused, possibly another peer's.
+  kClosed,
+};
+
 // Tells a silent peer that has ended from one that is paused or unreachable. A check is refused by
 // the peer's kernel, with ICMP's "port unreachable", or by another endpoint that now has the port.
+//
+// A firewall can refuse one port of a live peer, so all must refuse. Beyond loopback, however, a
+// kernel sends a host about one ICMP error a second, for all of its endpoints together. The refusal
+// of the port that took the latest acknowledged data is therefore enough there.
 //
 // The checks leave from sockets of their own. With IP_RECVERR on a plane's socket, each error about
 // one peer would fail the next send to any other.
 class PortChecker {
  public:
+  struct HostRefusal {
+    NicId id;  // Whose port has refused.
+    WallTime time;
+  };
+
   // The references must outlive the checker.
   PortChecker(const PlaneSockets& sockets, PeerTable& peers) : sockets_(sockets), peers_(peers) {}
 
-  // Returns the planes whose port has refused a check since the latest packet of peer `id`, and
-  // checks the others. Call it before any other send to that peer: a kernel allows a host about one
-  // ICMP error a second.
-  PlaneMask check_ports(NicId id);
+  // Returns what the refusals since the latest packet of peer `id` show, and checks the ports that
+  // have yet to refuse. Call it before any other send to that peer, which would take the next
+  // error.
+  PortState check_ports(NicId id);
+
+  // The latest refusal of `peer`'s host, if that is rate-limited and `peer` has been silent since.
+  [[nodiscard]] std::optional<HostRefusal> find_host_refusal(const Peer& peer) const;
+
+  [[nodiscard]] static bool is_rate_limited(const Peer& peer) {
+    return !is_loopback(peer.plane_addresses[0].get_ip_address());
+  }
 
   // Answers `datagram` if it is a check for another endpoint.
   void refuse_check(const ReceivedDatagram& datagram) const;
@@ -34,6 +57,7 @@ class PortChecker {
 
   const PlaneSockets& sockets_;
   PeerTable& peers_;
+  std::map<IpAddress, HostRefusal> host_refusals_;
   // Opened on demand, for the first plane of each local address.
   std::array<std::optional<FileDescriptor>, backend::kMaxUdpPlaneCount> check_sockets_;
 };

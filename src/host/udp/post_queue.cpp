@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 
 #include "host/backend/conversion.hpp"
 #include "host/udp/pack.hpp"
@@ -12,9 +13,11 @@ namespace {
 // The two further copies of a longer write would cost about as much as a packet of its own.
 constexpr std::uint32_t kMaxEntrySize = 2048 + sizeof(PackEntry);
 
-// Outstanding writes in packs to one peer. It bounds the search for an overlap, and exceeds what a
-// sequence range holds without packs.
+// Outstanding writes in packs to one peer. It bounds the memory of their receiver, and exceeds what
+// a sequence range holds without packs.
 constexpr std::uint32_t kMaxPackedCount = 1 << 15;
+
+constexpr std::uint32_t kScansPerIndexEntry = 64;
 
 // An idle connection frees a larger queue, or each of many peers could keep that of its longest
 // burst.
@@ -61,6 +64,9 @@ void PostQueue::add_write(const spray_write& write) {
   spray_write& queued_write = connection.writes.append() = write;
   // No region reaches either offset.
   queued_write.remote_offset = std::min(write.remote_offset, kPackOffsetBit / 2);
+  if ((write.flags & SPRAY_WRITE_HIGH_PRIORITY) != 0) {
+    connection.priority_count = connection.writes.get_size();
+  }
   new_size_ += sizeof(PackEntry) + write.size;
   schedule_peer(write.peer, connection);
 }
@@ -77,6 +83,10 @@ void PostQueue::submit_writes(Picoseconds now, WallTime wall_time) {
     connection.is_ready = false;
     while (connection.submitted_count != connection.writes.get_size() &&
            submit_next_write(connection, now, wall_time)) {
+    }
+    // The transport knows a connection's priority only from the writes that it has.
+    if (connection.priority_count > connection.submitted_count) {
+      endpoint_.raise_priority(peer);
     }
   }
   ready_peers_.clear();
@@ -134,26 +144,41 @@ bool PostQueue::submit_next_write(Connection& connection, Picoseconds now, WallT
   return true;
 }
 
+void PostQueue::visit_writes(const Connection& connection, const Pack& pack, auto handle_write) {
+  for (std::uint32_t number = pack.first_number; number != pack.first_number + pack.write_count;
+       ++number) {
+    handle_write(connection.writes[number - connection.first_number], number);
+  }
+}
+
 // The receiver orders a pack behind every earlier write, and the transport orders the other writes
 // among themselves. That leaves a write behind a pack.
-bool PostQueue::overlaps_pack(const Connection& connection, const spray_write& write) {
+bool PostQueue::overlaps_pack(Connection& connection, const spray_write& write) {
   if (!connection.packed_extent.overlaps_write(write)) {
     return false;
   }
-  for (std::uint32_t pack_index = connection.packs.get_size(); pack_index-- != 0;) {
-    const Pack& pack = connection.packs[pack_index];
-    const std::uint32_t first_index = pack.first_number - connection.first_number;
-    if (!pack.extent.overlaps_write(write) || connection.writes[first_index].key != write.key) {
-      continue;
-    }
-    for (std::uint32_t index = first_index; index != first_index + pack.write_count; ++index) {
-      const spray_write& packed = connection.writes[index];
-      if (Extent{packed.remote_offset, packed.remote_offset + packed.size}.overlaps_write(write)) {
-        return true;
-      }
+  // An entry of the index costs as much as many comparisons, so packs are indexed only once their
+  // scans have cost that much.
+  if (connection.scan_count > kScansPerIndexEntry * connection.packed_count) {
+    for (connection.scan_count = 0; connection.indexed_pack_count != connection.packs.get_size();) {
+      visit_writes(connection, connection.packs[connection.indexed_pack_count++],
+                   std::bind_front(&PackedRanges::add_write, &connection.packed_ranges));
     }
   }
-  return false;
+  bool has_overlap = connection.packed_ranges.overlaps_write(write);
+  for (std::uint32_t index = connection.indexed_pack_count; index != connection.packs.get_size();
+       ++index) {
+    ++connection.scan_count;
+    if (const Pack& pack = connection.packs[index]; pack.extent.overlaps_write(write)) {
+      connection.scan_count += pack.write_count;
+      visit_writes(connection, pack, [&](const spray_write& packed, std::uint32_t /*number*/) {
+        has_overlap |=
+            packed.key == write.key &&
+            Extent{packed.remote_offset, packed.remote_offset + packed.size}.overlaps_write(write);
+      });
+    }
+  }
+  return has_overlap;
 }
 
 void PostQueue::encode_pack(const transport::Stripe& stripe, std::span<std::byte> payload) const {
@@ -184,6 +209,11 @@ void PostQueue::handle_completion(const transport::Completion& completion, WallT
   const auto count = static_cast<std::uint32_t>(completion.context);
   const auto status = static_cast<spray_write_status>(completion.status);
   if (status == SPRAY_WRITE_OK) {
+    if (count > 1 && connection.indexed_pack_count != 0) {
+      --connection.indexed_pack_count;
+      visit_writes(connection, connection.packs[0],
+                   std::bind_front(&PackedRanges::remove_write, &connection.packed_ranges));
+    }
     complete_writes(connection, count, status);
     connection.submitted_count -= count;
     connection.unpacked_count -= std::min(connection.unpacked_count, count);
@@ -193,6 +223,8 @@ void PostQueue::handle_completion(const transport::Completion& completion, WallT
     }
   } else {
     connection.packs = {};
+    connection.packed_ranges = {};
+    connection.indexed_pack_count = 0;
     connection.submitted_count = connection.packed_count = connection.unpacked_count = 0;
     if (status == SPRAY_WRITE_OUT_OF_BOUNDS && count > 1) {
       // A rejection is final, so the writes can be posted again. Alone, each gets its own status.
@@ -210,6 +242,7 @@ void PostQueue::handle_completion(const transport::Completion& completion, WallT
   }
   if (connection.packs.is_empty()) {
     connection.packed_extent = {};
+    connection.scan_count = 0;
   }
   if (connection.submitted_count != connection.writes.get_size()) {
     schedule_peer(completion.peer, connection);
@@ -219,6 +252,7 @@ void PostQueue::handle_completion(const transport::Completion& completion, WallT
 void PostQueue::complete_writes(Connection& connection, std::uint32_t count,
                                 spray_write_status status) {
   connection.first_number += count;
+  connection.priority_count -= std::min(connection.priority_count, count);
   for (; count != 0; --count) {
     const spray_write& write = connection.writes[0];
     completions_.append() = {SPRAY_COMPLETION_SEND, status,    write.peer, 0,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/flat_array.hpp"
+#include "host/udp/packed_ranges.hpp"
 #include "host/udp/window_limiter.hpp"
 #include "transport/endpoint.hpp"
 
@@ -59,10 +60,14 @@ class PostQueue {
 
   struct Connection {
     RingQueue<spray_write> writes;
-    RingQueue<Pack> packs;           // Outstanding.
-    Extent packed_extent;            // Of the packs since there last was none.
-    std::uint64_t pack_offset = 0;   // The bytes of all packs so far.
-    std::uint32_t first_number = 0;  // Of the first of `writes`. It wraps.
+    RingQueue<Pack> packs;       // Outstanding.
+    Extent packed_extent;        // Of the packs since there last was none.
+    PackedRanges packed_ranges;  // Of the first `indexed_pack_count` packs.
+    std::uint32_t indexed_pack_count = 0;
+    std::uint32_t scan_count = 0;  // Comparisons with the other packs, since the index last grew.
+    std::uint32_t priority_count = 0;  // The writes up to the newest one with high priority.
+    std::uint64_t pack_offset = 0;     // The bytes of all packs so far.
+    std::uint32_t first_number = 0;    // Of the first of `writes`. It wraps.
     std::uint32_t submitted_count = 0;
     std::uint32_t packed_count = 0;
     std::uint32_t transport_write_count = 0;
@@ -75,7 +80,9 @@ class PostQueue {
   void schedule_peer(NicId peer, Connection& connection);
   // Returns false if the next write must wait.
   bool submit_next_write(Connection& connection, Picoseconds now, WallTime wall_time);
-  [[nodiscard]] static bool overlaps_pack(const Connection& connection, const spray_write& write);
+  [[nodiscard]] static bool overlaps_pack(Connection& connection, const spray_write& write);
+  // Calls `handle_write(write, number)` for each write of `pack`.
+  static void visit_writes(const Connection& connection, const Pack& pack, auto handle_write);
   void complete_writes(Connection& connection, std::uint32_t count, spray_write_status status);
 
   transport::Endpoint& endpoint_;

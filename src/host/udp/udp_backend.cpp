@@ -110,6 +110,7 @@ class UdpBackend final : public backend::Backend {
     }
     const auto lock = lock_driver();
     run_driver([&] { driver_.plan_drain(component, delay, duration); });
+    notify_sleepers();
   }
 
   void post_writes(std::span<const spray_write> writes) override {

@@ -19,6 +19,9 @@ constexpr std::uint32_t kRequestSize = 4 << 10;
 // A pause grows with the number of senders, so this bounds the rate of all their queries.
 constexpr std::int64_t kMaxQueriesPerPause = 64;
 
+// A sender whose packets are all lost sends nothing until its next query, however long the timeout.
+constexpr Picoseconds kMaxPauseBackoff = std::chrono::milliseconds{1250};
+
 // A longer one includes a pause of the peer, which must not delay the next repair.
 constexpr Picoseconds kMaxProbeRoundTrip = std::chrono::seconds{1};
 
@@ -124,8 +127,9 @@ void WindowLimiter::handle_command(const FlowCommand& command, Picoseconds now) 
   } else {
     connection.min_query_interval = std::clamp(command.pause_time / kMaxQueriesPerPause,
                                                connection.min_query_interval, max_pause_time_ / 4);
-    connection.pause_backoff = std::min(
-        std::max(4 * connection.pause_backoff, connection.min_query_interval), max_pause_time_);
+    connection.pause_backoff =
+        std::min(std::max(4 * connection.pause_backoff, connection.min_query_interval),
+                 std::min(max_pause_time_, kMaxPauseBackoff));
     set_state(peer, State::kPaused, 0);
     connection.pause_end_time = now + std::min(command.pause_time, max_pause_time_);
     pauses_.emplace(connection.pause_end_time, peer);

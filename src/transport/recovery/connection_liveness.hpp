@@ -25,6 +25,7 @@ struct ConnectionLiveness {
   Picoseconds last_progress_time{0};
   State state : 2 = State::kActive;
   bool has_probe_timer : 1 = false;
+  bool has_queried : 1 = false;             // Since the last answer, on a host network.
   std::uint8_t unanswered_query_count = 0;  // Of those that are limited, since the last answer.
   std::uint8_t fast_probe_count = 0;        // Probes that may still be sent without backoff.
   std::uint8_t priority_request_count = 0;  // See kMaxPriorityRequestCount.
@@ -35,6 +36,7 @@ struct ConnectionLiveness {
   void record_answer(Picoseconds now) {
     last_answer_time = now;
     state = State::kActive;
+    has_queried = false;
     unanswered_query_count = 0;
   }
 

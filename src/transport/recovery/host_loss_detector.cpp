@@ -95,6 +95,11 @@ TimeoutResult HostLossDetector::handle_stripe_timeout(LossRecovery& recovery,
   const Picoseconds loss_timeout = std::max(rtt.get_loss_timeout(profile), min_interval);
   const Picoseconds interval =
       std::min(std::max(age, query_timeout), std::max(loss_timeout, get_max_backoff(profile)));
+  // A long time in which flow control has deferred every query is no silence of the peer.
+  if (!liveness.has_queried && now - liveness.last_answer_time > get_max_backoff(profile)) {
+    liveness.last_answer_time = now;
+  }
+  liveness.has_queried = true;
   const Picoseconds silent_time = now - liveness.last_answer_time;
   const Picoseconds previous_interval =
       std::min(interval, std::max(age / 2, query_timeout)) + (now - std::min(stripe.due_time, now));
@@ -107,6 +112,10 @@ TimeoutResult HostLossDetector::handle_stripe_timeout(LossRecovery& recovery,
                                                    ? std::uint8_t{0}
                                                    : count_query_planes(liveness, stripe),
                           .begins_silence = is_unanswered && silent_time >= 2 * loss_timeout};
+  // A first query that flow control has deferred often meets the full queue that is the cause.
+  if (result.begins_silence && liveness.state == ConnectionLiveness::State::kActive) {
+    liveness.last_answer_time += min_interval;
+  }
   // A query on another plane can overtake a queued stripe, but only it passes a dead route.
   result.follows_stripe = is_first_query || age < 2 * rtt.get_query_timeout();
   // A peer that does not answer is probably overloaded. All stripes then share one query, at an

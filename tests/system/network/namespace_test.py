@@ -165,6 +165,23 @@ class ReceiverKillTest(NamespaceTestCase):
         self.wait_for_exit(server_process)
 
 
+class SlowEndedPeerTest(NamespaceTestCase):
+    def test_one_refusal_is_enough(self) -> None:
+        """A host's endpoints share about one ICMP error a second."""
+        is_port_check = "@th,416,8 8"  # After the ICMP, IP and UDP headers and the envelope.
+        self.client.add_filter_rule(
+            f"ip protocol icmp {is_port_check} limit rate 1/day burst 1 packets accept"
+        )
+        self.client.add_filter_rule("ip protocol icmp drop")
+        server_process = self.start_perf_server()
+        options = ("--size=1MiB", "--duration=100s")
+        client_process = self.start_perf_client(*options, timeout_ms=900_000)
+        self.wait_until(lambda: self.get_received_packet_count(0) > 2000)
+        server_process.kill()
+
+        self.assertIn("failed: timeout", self.wait_for_exit(client_process, expected_status=1))
+
+
 @unittest.skipUnless(shutil.which("fi_pingpong"), "needs fi_pingpong, from libfabric-bin")
 class ServeAddressTest(NamespaceTestCase):
     def test_a_wildcard_address_is_announced_as_the_host_name(self) -> None:

@@ -4,7 +4,10 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "host/messaging/limits.hpp"
+#include "support/deadline.hpp"
 #include "system/provider/peer_process.hpp"
 
 namespace spray::test {
@@ -39,10 +42,29 @@ TEST_F(ProviderFailurePolicyTest, DefaultTimeoutDependsOnThePolicy) {
   EXPECT_EQ(read_endpoint_settings(nullptr).options.timeout_ms, 0);
   unsetenv("SPRAY_TIMEOUT_MS");
   EXPECT_EQ(read_endpoint_settings(nullptr).options.timeout_ms, 900'000);
+  EXPECT_EQ(read_endpoint_settings(nullptr).linger_timeout.count(), 900'000);
   setenv("SPRAY_ON_PEER_FAILURE", "report", 1);
   EXPECT_EQ(read_endpoint_settings(nullptr).options.timeout_ms, 0);
   setenv("SPRAY_ON_PEER_FAILURE", "ignore", 1);
   EXPECT_THROW(read_endpoint_settings(nullptr), InputError);
+}
+
+// Each waits for a receive that the other will never post.
+TEST_F(ProviderFailurePolicyTest, SlowCloseDoesNotWaitTheTimeoutForAClosingPeer) {
+  const Deadline deadline;
+  setenv("SPRAY_ON_PEER_FAILURE", "report", 1);
+  setenv("SPRAY_TIMEOUT_MS", "900000", 1);
+  const std::vector<std::byte> payload(1 << 20);
+  FabricNode first(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
+  FabricNode second(find_info(*make_hints()), FI_SELECTIVE_COMPLETION);
+  for (const auto& [node, peer] : {std::pair{&first, &second}, std::pair{&second, &first}}) {
+    ASSERT_EQ(fi_send(node->endpoint, payload.data(), payload.size(), nullptr,
+                      node->insert_peer(*peer), nullptr),
+              0);
+  }
+
+  const std::jthread closing_thread([&] { first.close_endpoint(-FI_ETIMEDOUT); });
+  second.close_endpoint(-FI_ETIMEDOUT);
 }
 
 TEST_F(ProviderFailurePolicyTest, FailedSendEndsTheProcess) {

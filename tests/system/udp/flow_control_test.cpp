@@ -98,6 +98,29 @@ TEST(WindowLimiterTest, AnExpiredPauseSendsOnePacketAndAnAdmissionTheWindow) {
   EXPECT_GE(count_packets_until(1s), 64);
 }
 
+TEST(WindowLimiterTest, BackoffOfPausesDoesNotGrowWithTheTimeout) {
+  const transport::Profile profile({.mtu = 1392, .timeout = 900s},
+                                   transport::HostNetwork{.plane_count = 8}, 1);
+  transport::Endpoint endpoint(profile, 0);
+  WindowLimiter limiter(endpoint, profile.config);
+  endpoint.post_write({.destination = 1, .size = 1000}, 0ms);
+  limiter.record_post(1, 1000, {});
+  for (int count = 0; count < 20; ++count) {
+    limiter.handle_command({1, false, 80ms}, 0ms);
+  }
+  limiter.handle_command({1, true, 0ms}, 0ms);
+
+  Picoseconds now{0};
+  for (transport::Stripe stripe{};
+       stripe.header.kind != transport::PacketKind::kQuery && now < 1h;) {
+    now = std::max(now, endpoint.get_next_deadline());
+    if (endpoint.poll_stripe(now, stripe) && transport::is_data_class(stripe.header)) {
+      endpoint.set_shared_plane(stripe.header, 0);
+    }
+  }
+  EXPECT_LE(now, 2s);
+}
+
 TEST(LossBackoffTest, GrowsOnlyWhileMostPacketsAreLost) {
   LossBackoff backoff;
   Picoseconds now{0};
@@ -221,6 +244,18 @@ TEST_F(WaitingSenderTest, TimesOutOnlyAfterTheKeepalivesEnd) {
   EXPECT_FALSE(endpoint_.has_completion());
 
   run_for(4100ms);
+  EXPECT_EQ(endpoint_.poll_completion().value().status, transport::WriteStatus::kTimeout);
+}
+
+TEST_F(WaitingSenderTest, DeferredQueriesDoNotShortenTheTimeout) {
+  run_for(1ms);
+  for (int count = 0; count < 10; ++count) {
+    flow_control_.get_window_limiter().handle_command({peer_, false, 80ms}, now_);
+  }
+  run_for(5900ms);  // The queries are a second apart.
+  EXPECT_FALSE(endpoint_.has_completion());
+
+  run_for(200ms);
   EXPECT_EQ(endpoint_.poll_completion().value().status, transport::WriteStatus::kTimeout);
 }
 

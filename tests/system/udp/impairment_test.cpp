@@ -414,6 +414,33 @@ TEST(CloseTest, RepeatsTheAcknowledgementOnEveryPlane) {
   }
 }
 
+// Another endpoint has most of the sender's ports, and refuses checks as a firewall would.
+TEST(CloseTest, RepeatsTheAcknowledgementDespiteRefusedPorts) {
+  test::Host sender(0, make_options(30'000));
+  const test::Host other_host(0, make_options(30'000));
+  auto receiver = std::make_unique<test::Host>(1024, make_options(30'000));
+  Relay forward_relay(receiver->endpoint.get_address());
+  Relay backward_relay(sender.endpoint.get_address());
+  forward_relay.set_filter([](Datagram& datagram) {
+    const bool is_confirmation = get_kind(datagram) == DatagramKind::kCloseConfirmation;
+    datagram.copy_count = datagram.bytes.size() > 1000 || is_confirmation ? 1 : 0;
+  });
+  backward_relay.set_filter([](Datagram& datagram) {
+    datagram.copy_count = get_kind(datagram) == DatagramKind::kFinalAck ? 1 : 0;
+  });
+  EndpointAddress address = *decode_address(other_host.endpoint.get_address());
+  address.identity = decode_address(sender.endpoint.get_address())->identity;
+  address.ports[7] = decode_address(backward_relay.get_address())->ports[7];
+  receiver->endpoint.connect_peer(encode_address(address));
+  const std::vector source = test::generate_bytes(1024, 1);
+  sender.endpoint.post_write(make_write(sender.endpoint.connect_peer(forward_relay.get_address()),
+                                        receiver->region.get_key(), 0, source));
+  receiver->wait_for_completions(1);
+  receiver.reset();
+
+  EXPECT_EQ(sender.wait_for_statuses(1).at(0), SPRAY_WRITE_OK);
+}
+
 bool is_query_reply_for_placed_data(const Datagram& datagram) {
   const auto packet = decode_header(datagram);
   return packet && packet->header.kind == transport::PacketKind::kAck &&
