@@ -14,7 +14,7 @@ computation. Lanes are independent, which gives the pipeline, and later gave the
 | --- | --- | --- |
 | Equal weights | Gloo's parts and its direction around the ring | Sums of floats depend on the order. The digests were equal at the first run |
 | Overlap of collectives | One at a time | Queued operations on one tensor are then right, as with NCCL |
-| Callbacks of futures | A thread for each | PowerSGD waits for a collective inside a callback, which would block the group's thread |
+| Callbacks of futures | A thread for each, [in a fixed order](collective-order.md) | PowerSGD waits for a collective inside a callback, which would block the group's thread |
 | Import | An entry point in `torch.backends` | The script stays unchanged |
 | Rendezvous | A random prefix, by challenge and response | The store keeps the names of a destroyed group. A counter for each rank would differ after a rank died before its first use |
 | Mismatched calls | A hash of the arguments in each message | Equal sizes of different types would otherwise give a wrong sum |
