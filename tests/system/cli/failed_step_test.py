@@ -73,6 +73,8 @@ class FailedStepTest(CliTestCase):
 
         summary = self.read_summary("out/run-0")
         summary["step_ns"] = {"count": 5, "p50": 20_000, "p99": 2_000_000, "max": 2_000_000}
+        summary["run"] = {"version": failed_row["version"]}  # Releases to 0.3.0 had no checksums.
+        (self.directory / "out/run-0/.spray-run").unlink()
         self.write_file("out/run-0/summary.json", json.dumps(summary))
         self.run_spray(*SWEEP, "--resume", expected_status=1)
         self.assertEqual(self.read_rows("out/sweep.csv")[0], failed_row)
