@@ -86,6 +86,14 @@ CASES = [
         "fault.0.down_time=80us",
     ),
     Case("work/100-steps", "all-to-all.toml", "job.steps=100"),
+    Case(
+        "work/many-faults",
+        "all-to-all.toml",
+        "fabric.hosts=8 fabric.nics_per_leaf=4 traffic.0.size=16KiB job.steps=10000 "
+        "output.writes=false fault_process.0.target=fabric-link fault_process.0.kind=down "
+        "fault_process.0.per_hour=200 fault_process.0.repair_time=10ms",
+        thread_count=1,
+    ),
     Case("work/no-outage", "failover-leaf.toml", "fault.0.duration=1ns"),
     Case(
         "work/90ms-outage",

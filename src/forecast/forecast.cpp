@@ -170,12 +170,16 @@ std::uint64_t Forecast::count_simulated_steps() const {
 }
 
 double Forecast::compute_lost_time_half_width() const {
+  constexpr double kFailureErrorInTimeouts = 0.2;
   constexpr double kSliceDegreesOfFreedom = 15;
   const double sampling_part = compute_half_width(strata_.compute_error(timeline_));
   const double course_part = compute_half_width(timeline_, timeline_.lost_time);
   const double load_part = compute_half_width({timeline_.load_variance, kSliceDegreesOfFreedom});
-  return std::sqrt(sampling_part * sampling_part + course_part * course_part +
-                   load_part * load_part);
+  // A failed step ends some time after its timeout.
+  const double failure_part = kFailureErrorInTimeouts * timeline_.restart_count.mean *
+                              static_cast<double>(job_.get_scenario().transport.timeout.count());
+  return std::sqrt(failure_part * failure_part + sampling_part * sampling_part +
+                   course_part * course_part + load_part * load_part);
 }
 
 // The steps' own variation can outweigh what faults cost, so an estimate can be negative.

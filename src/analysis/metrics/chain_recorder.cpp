@@ -52,7 +52,7 @@ ChainRecorder::ChainRecorder(const LeafContext& context, const fabric::Network& 
     : context_(context),
       network_(&network),
       is_enabled_(has_critical_path(*context.plan)),
-      fault_selector_(context.scenario->faults) {}
+      fault_selector_(context) {}
 
 void ChainRecorder::record_fault_delay(const transport::PacketHeader& header,
                                        const FaultDelay& delay, Picoseconds time) {

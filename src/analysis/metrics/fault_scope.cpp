@@ -84,10 +84,25 @@ FaultList select_faults(const std::vector<Fault>& faults, Picoseconds begin, Pic
       selection.push_back(&fault);
     }
   }
-  std::stable_sort(selection.begin(), selection.end(), [](const Fault* left, const Fault* right) {
-    return left->start < right->start;
-  });
+  std::ranges::stable_sort(selection, {}, &Fault::start);
   return selection;
+}
+
+FaultList select_judged_faults(const LeafContext& context, Picoseconds begin, Picoseconds end) {
+  const std::vector<Fault>& faults = context.scenario->get_judged_faults();
+  if (context.fault_times == nullptr) {
+    return select_faults(faults, begin, end);
+  }
+  FaultList selection;
+  context.fault_times->visit_faults(
+      begin, end, [&](std::uint32_t index) { selection.push_back(&faults[index]); });
+  std::ranges::stable_sort(selection, {}, &Fault::start);
+  return selection;
+}
+
+FaultList select_faults(const LeafContext& context, Picoseconds begin, Picoseconds end) {
+  return context.scenario->is_control() ? select_faults(context.scenario->faults, begin, end)
+                                        : select_judged_faults(context, begin, end);
 }
 
 const FaultList& FaultSelector::get_faults(Picoseconds begin, Picoseconds time) {
@@ -98,7 +113,7 @@ const FaultList& FaultSelector::get_faults(Picoseconds begin, Picoseconds time) 
     horizon_ = time + kLookahead;
     cached_data_ = faults_->data();
     cached_count_ = faults_->size();
-    selection_ = select_faults(*faults_, begin_, horizon_);
+    selection_ = select_faults(context_, begin_, horizon_);
     link_faults_.reset();
   }
   return selection_;

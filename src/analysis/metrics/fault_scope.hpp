@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "analysis/metrics/keyed_table.hpp"
+#include "analysis/metrics/leaf_context.hpp"
 #include "analysis/metrics/link_id.hpp"
 #include "base/topology.hpp"
 #include "scenario/scenario.hpp"
@@ -32,12 +33,15 @@ std::optional<LinkId> get_lossy_link(const Fault& fault);
 
 // The faults that overlap [`begin`, `end`), in the order of their start times.
 FaultList select_faults(const std::vector<Fault>& faults, Picoseconds begin, Picoseconds end);
+// The same among Scenario::get_judged_faults, and among Scenario::faults.
+FaultList select_judged_faults(const LeafContext& context, Picoseconds begin, Picoseconds end);
+FaultList select_faults(const LeafContext& context, Picoseconds begin, Picoseconds end);
 
-// Caches select_faults for the current step, so that a long list of faults in other steps costs
-// one scan. It has no state to save.
+// Caches select_faults for the current step. It has no state to save.
 class FaultSelector {
  public:
-  explicit FaultSelector(const std::vector<Fault>& faults) : faults_(&faults) {}
+  explicit FaultSelector(const LeafContext& context)
+      : context_(context), faults_(&context.scenario->faults) {}
 
   // Includes every fault that overlaps [`begin`, `time`], and some that start later.
   const FaultList& get_faults(Picoseconds begin, Picoseconds time);
@@ -49,6 +53,7 @@ class FaultSelector {
   }
 
  private:
+  LeafContext context_;
   const std::vector<Fault>* faults_;
   const Fault* cached_data_ = nullptr;
   std::size_t cached_count_ = 0;

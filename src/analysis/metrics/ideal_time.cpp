@@ -28,8 +28,7 @@ StepBounds make_step_bounds(const LeafContext& context, const StepInterval& inte
           *context.topology,
           *context.plan,
           interval.step,
-          {has_faults ? select_faults(context.scenario->faults, interval.start_time,
-                                      interval.next_start_time)
+          {has_faults ? select_faults(context, interval.start_time, interval.next_start_time)
                       : FaultList{},
            interval.start_time, interval.next_start_time}};
 }

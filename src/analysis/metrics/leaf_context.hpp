@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/topology.hpp"
+#include "scenario/fault_time_index.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/workload/traffic_plan.hpp"
 
@@ -15,6 +16,8 @@ struct LeafContext {
   const Topology* topology;
   const workload::TrafficPlan* plan;
   std::uint32_t leaf;
+  // Of Scenario::get_judged_faults. Without it, each selection scans them all.
+  const FaultTimeIndex* fault_times = nullptr;
 
   [[nodiscard]] std::span<const NicId> get_nics() const { return topology->get_leaf_nics(leaf); }
 };

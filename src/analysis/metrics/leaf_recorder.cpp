@@ -33,10 +33,10 @@ void add_write(WriteTotals& totals, const WriteRecord& record, Picoseconds step_
 LeafRecorder::LeafRecorder(const Scenario& scenario, const fabric::Network& network,
                            const workload::TrafficPlan& plan,
                            const PropagatedBoundsCache& bounds_cache, std::uint32_t leaf)
-    : context_{&scenario, &network.topology, &plan, leaf},
+    : context_{&scenario, &network.topology, &plan, leaf, &network.judged_fault_times},
       bounds_cache_(&bounds_cache),
       sampler_(scenario, plan),
-      fault_selector_(scenario.faults),
+      fault_selector_(context_),
       progress_(context_.get_nics().size()),
       endpoints_(progress_.size()),
       chains_(context_, network),
@@ -191,8 +191,8 @@ void LeafRecorder::record_rank(RankRecord record) {
     }
     const std::uint32_t host = context_.plan->get_members(record.traffic_block)[record.rank] /
                                context_.scenario->fabric.nics_per_host;
-    for (const Fault* fault : select_faults(context_.scenario->faults, record.crash_time,
-                                            record.crash_time + Picoseconds{1})) {
+    for (const Fault* fault :
+         select_faults(context_, record.crash_time, record.crash_time + Picoseconds{1})) {
       if (fault->kind == FaultKind::kCrash && fault->host == host) {
         ++chunk_.totals.faults[fault_selector_.get_index(*fault)].failed_writes;
       }

@@ -41,7 +41,7 @@ void FailoverRecorder::update_schedule(Picoseconds time) {
   fault_count_ = faults.size();
   first_fault_start_ = pace_start_ = kNever;
   for (const FailurePeriod& period : list_failure_periods(
-           select_faults(faults, step_start_, schedule_end_), context_.scenario->fabric)) {
+           select_judged_faults(context_, step_start_, schedule_end_), context_.scenario->fabric)) {
     if (period.start > step_start_) {
       first_fault_start_ = std::min(first_fault_start_, period.start);
     }

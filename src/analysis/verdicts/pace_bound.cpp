@@ -77,7 +77,7 @@ class PaceBound {
         step_(chunk.step),
         periods_(list_pace_periods(context, chunk.step, chunk.start_time, end_time)),
         capacity_(*context.topology,
-                  select_faults(context.scenario->faults, chunk.start_time,
+                  select_faults(context, chunk.start_time,
                                 periods_.empty() ? chunk.start_time : end_time)) {}
 
   [[nodiscard]] std::span<const PacePeriod> get_periods() const { return periods_; }

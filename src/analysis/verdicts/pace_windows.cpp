@@ -58,8 +58,7 @@ std::vector<PacePeriod> list_pace_periods(const LeafContext& context, std::uint3
   std::vector<PacePeriod> periods;
   FaultList flaps;
   for (FailurePeriod& period : list_failure_periods(
-           select_faults(context.scenario->get_judged_faults(), start_time, end_time),
-           context.scenario->fabric)) {
+           select_judged_faults(context, start_time, end_time), context.scenario->fabric)) {
     std::ranges::copy_if(period.faults, std::back_inserter(flaps), [&](const Fault* fault) {
       return fault->kind == FaultKind::kFlap &&
              fault->period - fault->down_time >= period.max_recovery_time &&

@@ -244,9 +244,9 @@ RecoveryMeter::RecoveryMeter(const LeafContext& context, const OutgoingSizesCach
                              const StepInterval& interval)
     : context_(context), interval_(interval) {
   const std::vector<Fault>& faults = context.scenario->get_judged_faults();
-  for (const FailurePeriod& period :
-       list_failure_periods(select_faults(faults, interval.start_time, interval.next_start_time),
-                            context.scenario->fabric)) {
+  for (const FailurePeriod& period : list_failure_periods(
+           select_judged_faults(context, interval.start_time, interval.next_start_time),
+           context.scenario->fabric)) {
     const std::int64_t last_slot =
         std::min(period.end, interval.next_start_time) / kSlotDuration - kWindowSlotCount;
     if (period.start > interval.start_time && round_up_to_slot(period.start) <= last_slot) {
@@ -259,9 +259,8 @@ RecoveryMeter::RecoveryMeter(const LeafContext& context, const OutgoingSizesCach
   }
   if (!periods_.empty()) {
     // A control run has no `faults`, and is judged against the healthy capacity.
-    capacity_.emplace(
-        *context.topology,
-        select_faults(context.scenario->faults, interval.start_time, interval.next_start_time));
+    capacity_.emplace(*context.topology,
+                      select_faults(context, interval.start_time, interval.next_start_time));
     outgoing_sizes_ = outgoing_sizes.get_sizes(context, interval.step);
   }
 }

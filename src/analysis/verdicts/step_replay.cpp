@@ -398,8 +398,7 @@ void replay_step(const LeafContext& context, std::span<const ReceiverRecord> rec
                  ResultChunk& chunk) {
   const Picoseconds end_time = find_last_placement_time(records, chunk.start_time);
   const std::vector<Fault>& faults = context.scenario->get_judged_faults();
-  StepReplay replay(context, records, chunk,
-                    select_faults(context.scenario->faults, chunk.start_time, end_time));
+  StepReplay replay(context, records, chunk, select_faults(context, chunk.start_time, end_time));
   for (const PacePeriod& period :
        list_pace_periods(context, chunk.step, chunk.start_time, end_time)) {
     const auto get_totals = [&](const Fault* fault) -> FaultTotals& {

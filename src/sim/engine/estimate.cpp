@@ -24,6 +24,10 @@ constexpr double kFaultBytesPerPacket = 35.0;  // Records of losses.
 // A NIC with several peers meets standing queues. A fault deepens them, and splits stripes.
 constexpr double kQueueBytesPerPacket = 50.0;
 constexpr double kFaultQueueBytesPerPacket = 150.0;
+constexpr double kMaxFaultQueueBytesPerConnection = 100.0;
+// Real bytes are borrowed from the source, except those of parity packets and their decoders. A NIC
+// has this many of them for each packet if it interleaves writes of several stripes.
+constexpr double kOwnedPayloadShare = 0.15;
 constexpr double kEntropyQueueFactor = 3.5;       // A stripe's members take unrelated paths.
 constexpr double kPayloadBytesPerPacket = 400.0;  // An attachment for each packet.
 // For each further stripe that short writes add in a round trip, at both ends.
@@ -216,9 +220,19 @@ double estimate_bytes_per_packet(const Model& model, std::uint32_t leaf) {
   const bool has_faults = !model.scenario.faults.empty();
   double size = kLeafBytesPerPacket + (has_faults ? kFaultBytesPerPacket : 0.0) +
                 (model.scenario.job.payload == PayloadMode::kBytes ? kPayloadBytesPerPacket : 0.0);
-  if (model.environment.plan.compute_outgoing_load(nics).connection_count > nics.size()) {
-    size += (kQueueBytesPerPacket + (has_faults ? kFaultQueueBytesPerPacket : 0.0)) *
+  if (const workload::TrafficLoad load = model.environment.plan.compute_outgoing_load(nics);
+      load.connection_count > nics.size()) {
+    const double fault_size =
+        std::min(kFaultQueueBytesPerPacket,
+                 kMaxFaultQueueBytesPerConnection * static_cast<double>(load.connection_count) /
+                     std::max(estimate_window_packet_count(model, leaf), 1.0));
+    size += (kQueueBytesPerPacket + (has_faults ? fault_size : 0.0)) *
             (model.network.has_entropy_labels ? kEntropyQueueFactor : 1.0);
+    if (model.scenario.job.payload == PayloadMode::kBytes &&
+        load.packet_count >
+            static_cast<double>(load.write_count * model.environment.profile.stripe_size)) {
+      size += kOwnedPayloadShare * model.scenario.transport.mtu;
+    }
   }
   return size + kLossBurstBytesPerPacket * std::min(model.loss_rates.mean, kMaxBurstLossRate) +
          estimate_split_bytes_per_packet(model);

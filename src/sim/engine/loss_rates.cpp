@@ -60,8 +60,10 @@ std::vector<RateChange> list_rate_changes(std::span<const Fault> faults, const T
   for (const Fault& fault : faults) {
     if (has_random_losses(fault) || fault.kind == FaultKind::kDown ||
         fault.kind == FaultKind::kFlap) {
-      const double rate = estimate_crossing_count(fault.target, topology) *
-                          (has_random_losses(fault) ? fault.probability : 1.0);
+      // An outage destroys a packet at its first link.
+      const double count = estimate_crossing_count(fault.target, topology);
+      const double rate =
+          has_random_losses(fault) ? count * fault.probability : std::min(count, 1.0);
       changes.push_back({fault.start, rate, &fault});
       changes.push_back({fault.end, -rate, &fault});
     }

@@ -18,6 +18,9 @@ void Model::add_fault(const Fault& fault) {
   SPRAY_CHECK(fault.target != FaultTarget::kHost);
   scenario.faults.push_back(fault);
   network.faults.add_fault(fault);
+  if (!scenario.is_control()) {
+    network.judged_fault_times.add_fault(fault);
+  }
   environment.drain_notices.add_fault(fault);
 }
 

@@ -116,6 +116,7 @@ FaultSchedule::FaultSchedule(const Topology& topology, std::span<const Fault> fa
 void FaultSchedule::add_fault(const Fault& fault) {
   faults_by_target_[get_target_key(fault)].push_back(static_cast<std::uint32_t>(faults_.size()));
   faults_.push_back(fault);
+  times_.add_fault(fault);
   has_drains_ = has_drains_ || fault.notice.count() != 0;
   rates_.push_back(fault.kind == FaultKind::kDegrade ? LinkRate{fault.bits_per_second}
                                                      : topology_->get_config().link_rate);
@@ -200,18 +201,16 @@ FaultList FaultSchedule::find_signalled_faults(const Link& link) const {
 
 FaultList FaultSchedule::find_active_faults(Picoseconds begin, Picoseconds end) const {
   FaultList result;
-  for (std::uint32_t index = 0; index < faults_.size(); ++index) {
+  // An outage outlasts its end: by its signal, and by the packets that it removed from a queue,
+  // which are discarded when the transmission in progress ends.
+  const Picoseconds persistence =
+      std::max(topology_->get_config().signal_delay, max_packet_duration_);
+  times_.visit_faults(begin - persistence, end, [&](std::uint32_t index) {
     const Fault& fault = faults_[index];
-    // An outage outlasts its end: by its signal, and by the packets that it removed from a queue,
-    // which are discarded when the transmission in progress ends.
-    const Picoseconds persistence =
-        is_outage(fault) ? std::max(topology_->get_config().signal_delay, max_packet_duration_)
-                         : Picoseconds{0};
-    if (fault.target != FaultTarget::kHost && fault.start < end &&
-        fault.end > begin - persistence) {
+    if (fault.target != FaultTarget::kHost && (is_outage(fault) || fault.end > begin)) {
       result.push_back(index);
     }
-  }
+  });
   return result;
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/hash.hpp"
 #include "base/topology.hpp"
+#include "scenario/fault_time_index.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/fabric/link.hpp"
 
@@ -113,6 +114,7 @@ class FaultSchedule {
   std::vector<Fault> faults_;
   std::vector<LinkRate> rates_;  // For each degrade fault, the most that its links carry.
   std::unordered_map<std::uint64_t, FaultList> faults_by_target_;
+  FaultTimeIndex times_;
   Picoseconds max_packet_duration_;
   bool has_drains_ = false;
 };

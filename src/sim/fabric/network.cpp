@@ -45,6 +45,7 @@ Network::Network(const Scenario& scenario, const Topology& fabric_topology,
       ecn(config, mtu + kHeaderSize, scenario.seed),
       output(scenario.output),
       faults(fabric_topology, scenario.faults, scenario.seed),
+      judged_fault_times(scenario.get_judged_faults()),
       has_sequential_nics_(
           config.nic_ports == NicPorts::kAllPlanes && config.cabling == Cabling::kSequential &&
           (!config.has_pods() || topology.get_pod_nic_count() % config.nics_per_leaf == 0)),

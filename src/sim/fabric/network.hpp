@@ -121,6 +121,7 @@ class Network {
   const EcnMarker ecn;
   const OutputConfig output;
   FaultSchedule faults;
+  FaultTimeIndex judged_fault_times;                          // Of Scenario::get_judged_faults.
   InstructionSet instruction_set = detect_instruction_set();  // No effect on results.
 
  private:

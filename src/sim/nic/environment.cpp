@@ -45,14 +45,8 @@ std::uint64_t estimate_memory_size(const Environment& environment, std::span<con
             SendLedger::estimate_memory_size(environment.plan.compute_outgoing_load({&nic, 1}));
   }
   if (environment.scenario->job.payload == PayloadMode::kBytes) {
-    size += incoming.write_count * sizeof(workload::PagedBuffer);
-    // A fault makes stripes of odd sizes, after which every second connection has an open page.
-    if (!environment.scenario->faults.empty()) {
-      size +=
-          std::min(static_cast<std::uint64_t>(incoming.payload_bytes),
-                   incoming.connection_count / 2 *
-                       workload::PagedBuffer::get_page_size(environment.scenario->transport.mtu));
-    }
+    constexpr std::uint64_t kRangeBytesPerWrite = 48;
+    size += incoming.write_count * (sizeof(workload::PagedBuffer) + kRangeBytesPerWrite);
   }
   return size;
 }

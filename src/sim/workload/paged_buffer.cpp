@@ -1,36 +1,36 @@
 #include "sim/workload/paged_buffer.hpp"
 
 #include <algorithm>
-#include <cstring>
 
 #include "sim/workload/source_memory.hpp"
 
 namespace spray::workload {
 
-std::uint32_t PagedBuffer::get_page_size(std::uint32_t mtu) { return 2 * mtu; }
-
 bool PagedBuffer::copy_packet(const Layout& layout, std::uint64_t offset,
                               std::span<const std::byte> bytes) {
-  const std::uint64_t page_size = get_page_size(layout.mtu);
-  const std::uint64_t page_offset = offset - offset % page_size;
-  if (offset + bytes.size() > std::min(page_offset + page_size, layout.size)) {
+  const std::uint64_t page_size = std::uint64_t{2} * layout.mtu;
+  const std::uint64_t page_begin = offset - offset % page_size;
+  const std::uint64_t page_end = std::min(page_begin + page_size, layout.size);
+  const Range packet{offset, offset + bytes.size()};
+  if (packet.end > page_end || !matches_source_memory(layout.source_address + offset, bytes)) {
     return false;
   }
-  auto page = std::ranges::find(pages_, page_offset, &Page::offset);
-  if (page == pages_.end()) {
-    page = pages_.insert(
-        page, {.offset = page_offset,
-               .bytes = std::vector<std::byte>(std::min(page_size, layout.size - page_offset))});
+  const auto is_in_page = [&](const Range& range) {
+    return range.begin >= page_begin && range.begin < page_end;
+  };
+  std::uint64_t placed_size = bytes.size();
+  for (const Range& range : ranges_) {
+    if (range.begin < packet.end && packet.begin < range.end) {
+      return false;
+    }
+    placed_size += is_in_page(range) ? range.end - range.begin : 0;
   }
-  std::memcpy(&page->bytes[offset - page_offset], bytes.data(), bytes.size());
-  page->copied_size += bytes.size();
-  if (page->copied_size < page->bytes.size()) {
-    return true;
+  if (placed_size == page_end - page_begin) {
+    std::erase_if(ranges_, is_in_page);
+  } else {
+    ranges_.push_back(packet);
   }
-  const bool is_intact = matches_source_memory(layout.source_address + page_offset, page->bytes);
-  std::swap(*page, pages_.back());
-  pages_.pop_back();
-  return is_intact;
+  return true;
 }
 
 }  // namespace spray::workload

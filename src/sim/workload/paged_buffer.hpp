@@ -7,9 +7,9 @@
 
 namespace spray::workload {
 
-// The real destination buffer of one write. A page exists from its first byte until it is full; it
-// is then compared with the source and freed. Memory therefore follows the reordering, not the
-// size.
+// The destination buffer of one write with a real payload. Each packet's bytes are compared with
+// the source as they are placed, and a page must be filled exactly once. Only the ranges of
+// incomplete pages take memory: their bytes would take up to three packets for each connection.
 class PagedBuffer {
  public:
   // What the whole buffer must end up holding.
@@ -19,34 +19,25 @@ class PagedBuffer {
     std::uint32_t mtu;
   };
 
-  // Copies one packet to `offset`. Returns false if it does not fit in its page, or fills a page
-  // that differs from the source.
+  // Places one packet at `offset`. Returns false if it differs from the source, does not fit in its
+  // page, or overlaps an earlier packet of that page.
   [[nodiscard]] bool copy_packet(const Layout& layout, std::uint64_t offset,
                                  std::span<const std::byte> bytes);
 
-  [[nodiscard]] bool has_open_page() const { return !pages_.empty(); }
-
-  // Small, since an all-to-all can leave a page open on every connection.
-  static std::uint32_t get_page_size(std::uint32_t mtu);
+  [[nodiscard]] bool has_open_page() const { return !ranges_.empty(); }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(pages_);
+    archive(ranges_);
   }
 
  private:
-  struct Page {
-    std::uint64_t offset = 0;
-    std::uint64_t copied_size = 0;
-    std::vector<std::byte> bytes;
-
-    template <typename Archive>
-    void visit_state(Archive& archive) {
-      archive(offset, copied_size, bytes);
-    }
+  struct Range {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
   };
 
-  std::vector<Page> pages_;
+  std::vector<Range> ranges_;  // Of the packets of incomplete pages.
 };
 
 }  // namespace spray::workload

@@ -42,6 +42,21 @@ class SlowMemoryEstimateTest(EstimateTestCase):
             'traffic.1={ pattern="ring", size="32MB", start="1ms" }',
         )
 
+    def test_real_payloads_with_a_large_mtu(self) -> None:
+        self.check_estimate(
+            "fabric={ hosts=64 }",
+            "job.payload=bytes",
+            "transport.mtu=9000",
+            'traffic.0={ pattern="all-to-all", size="256KiB" }',
+        )
+
+    def test_dead_plane_beside_few_peers(self) -> None:
+        self.check_estimate(
+            "fabric={ hosts=128, nics_per_leaf=256 }",
+            'traffic.0={ pattern="all-to-all", size="1MiB", group_size=8, placement="random" }',
+            'fault=[{ target="plane", kind="down", at="20us", silent=true }]',
+        )
+
     def test_many_steps(self) -> None:
         self.check_estimate("fabric.hosts=2", "job.steps=30000")
 

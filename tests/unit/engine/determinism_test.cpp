@@ -297,6 +297,23 @@ TEST(DeterminismTest, HalfWindowsChangeNeitherResultsNorStatuses) {
   check_random_scenarios(9'000'000, 100, check);
 }
 
+// A replay by survivors compares the statuses of other groups of leaves.
+TEST(DeterminismTest, GroupingOfLeavesChangesNoStatusWithShortCoreLinks) {
+  const Scenario scenario = parse_scenario(R"(
+fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 2, pods = 2, cores = 2, core_link_delay = "300ns" }
+traffic = [{ pattern = "ring", size = "4MB", hosts = "0-1" }, { pattern = "ring", size = "4MB", hosts = "2,10" }]
+)");
+  PartitionedRun expected(scenario, 1);
+  PartitionedRun actual(scenario, 2);
+  for (std::uint64_t round = 0; expected.run_round(); ++round) {
+    ASSERT_TRUE(actual.run_round());
+    ASSERT_EQ(actual.get_controller().get_status().next_event_time,
+              expected.get_controller().get_status().next_event_time)
+        << "round " << round;
+    ASSERT_GE(actual.get_controller().get_status().next_event_time, Picoseconds{0});
+  }
+}
+
 TEST(DeterminismTest, LeavesMoveBetweenPartitionsAtAnyRound) {
   const auto check = [](const Scenario& scenario) {
     PartitionedRun run(scenario, 2);

@@ -1,0 +1,81 @@
+#!/usr/bin/env python3
+"""Compares the memory estimate of `spray check` with the peak of `spray run`, on drawn scenarios."""
+
+import argparse
+import os
+import random
+import re
+import statistics
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+MAX_PACKET_COUNT = 12e6
+UNITS = {"KiB": 2**-10, "MiB": 1, "GiB": 2**10}
+
+
+def draw_settings(seed: int) -> list[str]:
+    generator = random.Random(seed)
+    mtu = generator.choice([4096, 4096, 9000, 16384, 65536])
+    has_bytes = generator.random() < 0.5
+    group_size = generator.choice([2, 8, 32, 64])
+    size = generator.choice([16, 64, 256, 1024, 4096]) << 10
+    packet_count = MAX_PACKET_COUNT * (2048 / mtu if has_bytes else 1)
+    host_count = packet_count * min(mtu, size) / (8 * (group_size - 1) * size)
+    host_count = min(max(int(host_count) // 64 * 64, 64), 4096)
+    settings = [
+        f"fabric={{hosts={host_count}, nics_per_leaf={generator.choice([32, 256])}}}",
+        f"transport.mtu={mtu}",
+        f"job.payload={'bytes' if has_bytes else 'synthetic'}",
+        f"traffic.0={{pattern='all-to-all', placement='random', group_size={group_size}, "
+        f"size={generator.choice([size, [size // 8, size]])}, "
+        f"jitter='{generator.choice([0, 20])}us'}}",
+    ]
+    if target := generator.choice(["", "plane", "plane", "spine"]):
+        settings.append(
+            f"fault.0={{target='{target}', kind='down', at='{generator.choice([0, 20])}us', "
+            f"silent={generator.choice(['true', 'false'])}}}"
+        )
+    return settings
+
+
+def measure_ratio(binary: Path, seed: int) -> float:
+    """Returns the estimate over the peak."""
+    settings = draw_settings(seed)
+    with tempfile.TemporaryDirectory() as directory:
+        scenario = Path(directory) / "job.toml"
+        scenario.touch()
+        options = [str(scenario), "--threads=2", *(f"--set={setting}" for setting in settings)]
+        text = subprocess.check_output([binary, "check", *options], text=True)
+        match = re.search(r"memory.*?([\d.,]+) ([KMG]iB)", text)
+        assert match is not None, text
+        estimate = float(match[1].replace(",", "")) * UNITS[match[2]]
+        command = [str(binary), "run", *options, f"--output={directory}/results"]
+        process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
+        _, status, usage = os.wait4(process.pid, 0)
+        assert status == 0, settings
+    peak = usage.ru_maxrss / 1024
+    print(f"{seed} {estimate:6.0f} {peak:6.0f} MiB {estimate / peak:5.2f}", *settings, flush=True)
+    return estimate / peak
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--count", type=int, default=40)
+    parser.add_argument("--jobs", type=int, default=2)
+    options = parser.parse_args()
+    seeds = range(options.first_seed, options.first_seed + options.count)
+    with ThreadPoolExecutor(options.jobs) as executor:
+        ratios = sorted(executor.map(lambda seed: measure_ratio(options.binary, seed), seeds))
+    print(
+        f"estimate over peak: {ratios[0]:.2f} to {ratios[-1]:.2f}, "
+        f"median {statistics.median(ratios):.2f}; "
+        f"{sum(0.9 <= ratio <= 1.5 for ratio in ratios)} of {len(ratios)} within 0.9 to 1.5"
+    )
+
+
+if __name__ == "__main__":
+    main()
