@@ -31,6 +31,8 @@ Three starts were not searched. The model omits the choice among runs, the end r
 
 A first draft gave the workers a record before it named voters. A successor that saw only that record had no majority to ask. Now the ids come first.
 
+A disk that owed an answer for one timeout at first lost its vote. On an overloaded machine that shrank the voters just before the coordinator and another worker were lost, and the run stalled. The limit is now ten.
+
 ## What no protocol can decide
 
 **A takeover from a first start.** Take two histories. In one, nothing has run. In the other, a run confirmed a fault, and then the coordinator's disk and every worker's were lost.

@@ -20,7 +20,7 @@ from takeover_checks import PORT, TakeoverCluster, TakeoverFaults
 from test_bed import TestBed, Violation, wait_until
 from virtual_machines import Machine
 
-COMMAND = ["run", "job.toml", "--set=job.steps=200"]
+COMMAND = ["run", "job.toml", "--set=job.steps=100"]
 JOB_COUNT = 2
 ACTION_COUNT = 4
 

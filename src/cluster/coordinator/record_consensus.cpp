@@ -11,12 +11,19 @@
 namespace spray::cluster {
 namespace {
 
+// A slow disk stays a voter: fewer voters would survive fewer losses.
+constexpr int kHungDiskLimitInTimeouts = 10;
+
 using VoterIds = std::vector<std::uint64_t>;
 
 std::size_t count_common_ids(const VoterIds& ids, const VoterIds& other_ids) {
   VoterIds common_ids;
   std::ranges::set_intersection(ids, other_ids, std::back_inserter(common_ids));
   return common_ids.size();
+}
+
+bool has_majority(const VoterIds& ids, const VoterIds& voter_ids) {
+  return voter_ids.empty() || 2 * count_common_ids(ids, voter_ids) > voter_ids.size();
 }
 
 std::vector<std::string> sort_faults(const ReplicatedRecord& record) {
@@ -127,10 +134,7 @@ VoterIds RecordConsensus::list_voter_ids(const VoterPredicate& is_selected) cons
 bool RecordConsensus::has_quorum(const ReplicatedRecord& record,
                                  const VoterPredicate& is_selected) const {
   const VoterIds ids = list_voter_ids(is_selected);
-  const auto has_majority = [&](const VoterIds& voter_ids) {
-    return voter_ids.empty() || 2 * count_common_ids(ids, voter_ids) > voter_ids.size();
-  };
-  return has_majority(record.voter_ids) && has_majority(record.next_voter_ids);
+  return has_majority(ids, record.voter_ids) && has_majority(ids, record.next_voter_ids);
 }
 
 // An empty directory with these workers would start a new run, so refusing here would protect
@@ -240,8 +244,10 @@ std::string RecordConsensus::describe_connected_voters() const {
                        options_.expected_worker_count);
   }
   const VoterIds ids = list_voter_ids(is_any_vote);
-  return fmt::format("{} of {} voters", count_common_ids(ids, record->voter_ids),
-                     record->voter_ids.size());
+  const bool lacks_next_voters =
+      !record->next_voter_ids.empty() && has_majority(ids, record->voter_ids);
+  const VoterIds& voter_ids = lacks_next_voters ? record->next_voter_ids : record->voter_ids;
+  return fmt::format("{} of {} voters", count_common_ids(ids, voter_ids), voter_ids.size());
 }
 
 // A record without voters would give a successor no majority to ask, so no worker gets one.
@@ -264,7 +270,7 @@ std::uint64_t RecordConsensus::publish_record() {
 // The output directory breaks the tie of an even number of workers.
 VoterIds RecordConsensus::choose_voters() const {
   VoterIds ids = publisher_.list_voter_ids(key_, [this](const RecordVoter& voter) {
-    return voter.vote.is_durable != 0 && !publisher_.is_overdue(voter);
+    return voter.vote.is_durable != 0 && !publisher_.is_overdue(voter, kHungDiskLimitInTimeouts);
   });
   const std::uint64_t directory_id = directory_vote_.voter_id;
   const VoterIds& current_ids = record_->voter_ids;

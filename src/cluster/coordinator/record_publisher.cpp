@@ -36,8 +36,9 @@ void RecordPublisher::handle_vote(std::uint64_t worker_id, const Vote& vote) {
   }
 }
 
-bool RecordPublisher::is_overdue(const RecordVoter& voter) const {
-  return voter.unanswered_count != 0 && Clock::now() >= voter.silence_start + answer_timeout_;
+bool RecordPublisher::is_overdue(const RecordVoter& voter, int timeout_count) const {
+  return voter.unanswered_count != 0 &&
+         Clock::now() >= voter.silence_start + timeout_count * answer_timeout_;
 }
 
 bool RecordPublisher::awaits_votes() const {

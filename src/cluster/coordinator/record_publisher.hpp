@@ -36,7 +36,7 @@ class RecordPublisher {
   void send_request(const Order& request);
   void handle_vote(std::uint64_t worker_id, const Vote& vote);
 
-  [[nodiscard]] bool is_overdue(const RecordVoter& voter) const;
+  [[nodiscard]] bool is_overdue(const RecordVoter& voter, int timeout_count = 1) const;
   // Whether a worker that is not overdue owes an answer.
   [[nodiscard]] bool awaits_votes() const;
 
