@@ -14,6 +14,9 @@ struct ConnectionLiveness {
     kDataProbe,  // Data takes the place of one probe.
   };
 
+  // What the connection's own round trips have shown since a fault raised its NIC's loss timers.
+  enum class RttClass : std::uint8_t { kUnknown, kTimely, kSlow };
+
   // Loss deadlines without progress after which a connection is stalled.
   static constexpr std::int64_t kStallDeadlineCount = 4;
   // Probes without backoff that the end of a stall grants.
@@ -24,6 +27,7 @@ struct ConnectionLiveness {
   Picoseconds last_answer_time{0};
   Picoseconds last_progress_time{0};
   State state : 2 = State::kActive;
+  RttClass rtt_class : 2 = RttClass::kUnknown;
   bool has_probe_timer : 1 = false;
   bool has_queried : 1 = false;             // Since the last answer, on a host network.
   std::uint8_t unanswered_query_count = 0;  // Of those that are limited, since the last answer.

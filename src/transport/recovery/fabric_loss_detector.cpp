@@ -160,6 +160,7 @@ void FabricLossDetector::handle_late_ack(LossRecovery& recovery, const Context& 
       (stall_time > profile.loss_deadline && (header.flags & HeaderFlags::kHasNewBytes) != 0)) {
     // A deadline that expires before the ACKs come leaves the sender without round-trip samples
     // and congestion reports, and its retransmissions then keep the queues full.
+    context.connection.liveness.rtt_class = ConnectionLiveness::RttClass::kSlow;
     recovery.get_rtt(context.connection).back_off(profile, now, is_every_ack_late);
     recovery.update_expiry_age(context.connection);
   }

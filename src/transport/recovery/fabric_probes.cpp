@@ -97,6 +97,9 @@ bool FabricLossDetector::handle_probe_reply(LossRecovery& recovery, const Contex
       }
     }
     // The only route left may be slower than the loss timeout.
+    if (indicates_fault(context.get_profile(), rtt)) {
+      liveness.rtt_class = ConnectionLiveness::RttClass::kSlow;
+    }
     recovery.get_rtt(connection).record_probe_rtt(context.get_profile(), rtt, now);
     recovery.update_expiry_age(connection);
   } else if (is_slow && !is_superseded && liveness.state == ConnectionLiveness::State::kDataProbe &&

@@ -64,7 +64,7 @@ class LossRecovery {
 
   explicit LossRecovery(const Profile& profile)
       : rtts_{RttEstimator(profile),
-              RttEstimator(profile.pod_profile ? *profile.pod_profile : profile)},
+              RttEstimator(profile.pod_profile ? *profile.pod_profile : profile), RttEstimator(profile)},
         stripes_(rtts_[0].get_query_timeout()) {
     stripes_.set_expiry_age(rtts_[1].get_query_timeout(), /*is_in_own_pod=*/true);
   }
@@ -77,14 +77,14 @@ class LossRecovery {
   [[nodiscard]] RttEstimator& get_rtt() { return rtts_[0]; }
   [[nodiscard]] const RttEstimator& get_rtt() const { return rtts_[0]; }
   [[nodiscard]] RttEstimator& get_rtt(const SendConnection& connection) {
-    return rtts_[connection.paths.is_in_own_pod ? 1 : 0];
+    return rtts_[get_rtt_index(connection)];
   }
   [[nodiscard]] const RttEstimator& get_rtt(const SendConnection& connection) const {
-    return rtts_[connection.paths.is_in_own_pod ? 1 : 0];
+    return rtts_[get_rtt_index(connection)];
   }
   // Call after raising the estimate of the connection's round trip.
   void update_expiry_age(const SendConnection& connection) {
-    stripes_.set_expiry_age(get_rtt(connection).get_query_timeout(),
+    stripes_.set_expiry_age(get_shared_rtt(connection).get_query_timeout(),
                             connection.paths.is_in_own_pod);
   }
 
@@ -98,7 +98,11 @@ class LossRecovery {
     connection.flight.packet_count =
         static_cast<std::uint16_t>(connection.flight.packet_count + count_bits(stripe.outstanding));
     unacknowledged_count_ += count_bits(stripe.outstanding);
-    return stripes_.add_stripe(stripe, connection.paths.is_in_own_pod);
+    const std::uint32_t stripe_id = stripes_.add_stripe(stripe, connection.paths.is_in_own_pod);
+    if (get_rtt_index(connection) == kTimelyRttIndex) [[unlikely]] {
+      stripes_.set_timer(stripe_id, stripe.send_time + get_rtt(connection).get_query_timeout());
+    }
+    return stripe_id;
   }
   void set_slot_time(std::uint32_t stripe_id, Picoseconds time) {
     SentStripe& stripe = stripes_[stripe_id];
@@ -165,6 +169,16 @@ class LossRecovery {
   }
 
  private:
+  static constexpr std::size_t kTimelyRttIndex = 2;
+
+  [[nodiscard]] static std::size_t get_rtt_index(const SendConnection& connection) {
+    return connection.liveness.rtt_class == ConnectionLiveness::RttClass::kTimely
+               ? kTimelyRttIndex
+               : std::size_t{connection.paths.is_in_own_pod};
+  }
+  [[nodiscard]] RttEstimator& get_shared_rtt(const SendConnection& connection) {
+    return rtts_[connection.paths.is_in_own_pod ? 1 : 0];
+  }
   MemberMask record_rtt(const Context& context, const AckFields& ack, AckResult& result);
   void update_timers(const Context& context, const SentStripe& stripe, float skew);
   void resolve_members(SendConnection& connection, SentStripe& stripe, MemberMask members);
@@ -179,7 +193,8 @@ class LossRecovery {
   void confirm_losses(const Context& context, SentStripe& stripe, const SenderLoad& load);
   [[nodiscard]] bool await_delayed_routes(const Context& context, std::uint32_t stripe_id);
 
-  std::array<RttEstimator, 2> rtts_;  // The second is for PeerPaths::is_in_own_pod.
+  // The second is for PeerPaths::is_in_own_pod, and the third for RttClass::kTimely.
+  std::array<RttEstimator, 3> rtts_;
   std::uint32_t unacknowledged_count_ = 0;
   SentStripes stripes_;
   Picoseconds fault_end_time_{0};

@@ -18,11 +18,6 @@ float compute_initial_peak_rtt(const Profile& profile) {
   return convert_to_float(profile.round_trip) + compute_initial_queueing_delay(profile) / 2;
 }
 
-// On fast links the loss deadline can be below what cables and NIC latency add.
-bool indicates_fault(const Profile& profile, Picoseconds rtt) {
-  return rtt > profile.loss_deadline && is_slow_round_trip(profile, rtt);
-}
-
 }  // namespace
 
 RttEstimator::RttEstimator(const Profile& profile)
@@ -48,7 +43,7 @@ void RttEstimator::revalidate_peak(const Profile& profile, Picoseconds send_time
   if (indicates_fault(profile, now - send_time)) [[unlikely]] {
     last_delay_time_ = now;
   }
-  if (indicates_fault(profile, convert_to_duration(peak_rtt_)) && profile.is_fabric() &&
+  if (has_fault_peak(profile) &&
       std::max(idle_time, now - last_delay_time_) > 2 * get_loss_timeout(profile)) [[unlikely]] {
     suspended_peak_rtt_ = std::exchange(peak_rtt_, compute_initial_peak_rtt(profile));
   }

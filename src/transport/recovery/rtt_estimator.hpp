@@ -10,6 +10,11 @@ namespace spray::transport {
   return rtt > 8 * profile.round_trip;
 }
 
+// On fast links the loss deadline can be below what cables and NIC latency add.
+[[nodiscard]] inline bool indicates_fault(const Profile& profile, Picoseconds rtt) {
+  return rtt > profile.loss_deadline && is_slow_round_trip(profile, rtt);
+}
+
 // Follows the round trips of one NIC's data, and derives its loss timers from them. Queues are
 // bounded, so the timers use decaying maxima rather than a mean and a deviation. Samples are in
 // picoseconds.
@@ -44,6 +49,9 @@ class RttEstimator {
   }
   // A packet has arrived twice, so it was late when it was declared lost.
   void record_duplicate(const Profile& profile, Picoseconds now);
+  [[nodiscard]] bool has_fault_peak(const Profile& profile) const {
+    return indicates_fault(profile, convert_to_duration(peak_rtt_)) && profile.is_fabric();
+  }
   [[nodiscard]] bool is_backing_off(Picoseconds now) const { return now < next_backoff_time_; }
 
   // The age at which a stripe without an ACK is queried.
