@@ -21,6 +21,8 @@ class CorePacer {
   // The connection has used `wire_size` bytes of the core links. `planes` reach its peer.
   void record_transmission(const Profile& profile, std::uint32_t index, float wire_size,
                            PlaneMask planes, Picoseconds now);
+  // A stripe of the connection was trimmed before its last hop.
+  [[gnu::noinline]] void record_trim(NicContext& nic, std::uint32_t index, Picoseconds now);
   // Returns a waiting connection whose next stripe is admitted.
   [[nodiscard]] std::optional<std::uint32_t> poll_connection(const Profile& profile,
                                                              Picoseconds now);

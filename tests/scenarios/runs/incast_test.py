@@ -396,3 +396,19 @@ traffic = [
 ]
 """
             )
+
+
+class NarrowCoreIncastTest(IncastTestCase):
+    def test_paced_senders_do_not_stay_in_step(self) -> None:
+        self.assert_promise_holds(
+            """traffic = [{ pattern = "incast", size = "64KiB" }]
+[fabric]
+hosts = 132
+nics_per_host = 4
+spines = 1
+pods = 2
+cores = 1
+core_link_rate = "25Gbps"
+core_link_delay = "50us"
+"""
+        )
