@@ -10,8 +10,6 @@ constexpr std::int64_t kMaxHoldRttCount = 4096;
 constexpr std::uint8_t kMaxFailureCount = 8;
 constexpr std::uint8_t kMaxBackoffLevel = 7;
 constexpr std::int64_t kFirstRetestRttCount = 256;
-// A NIC does without one of this many like components, rather than lose packets to it.
-constexpr std::uint32_t kMinDispensableCount = 64;
 // The excess delay forgets a peak within about this many samples.
 constexpr float kDelayDecay = 1.0F / 64;
 

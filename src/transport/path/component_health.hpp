@@ -11,6 +11,9 @@ namespace spray::transport {
 // penalty: the time by which it can delay a packet, so that only packets with more slack take it.
 class ComponentHealth {
  public:
+  // A NIC does without one of this many like components, rather than lose packets to it.
+  static constexpr std::uint32_t kMinDispensableCount = 64;
+
   // Probes sent a round trip apart. If none is answered, the component is down rather than lossy.
   static constexpr std::uint8_t kInitialProbeCount = 2;
 
