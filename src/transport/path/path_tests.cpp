@@ -71,9 +71,14 @@ bool PathHealth::start_due_test(NicContext& nic, Entry& entry, Picoseconds now) 
   }
   if (component.is_port()) {
     const std::uint16_t label = nic.draw_label();
+    // The senders of an incast have one peer, whose control buffer their tests would overflow.
+    const NicId target =
+        component.is_local(nic)
+            ? LinkArbiter::draw_remote_nic(nic, component.get_plane(), nic.draw_below(kNoIndex)).value_or(find_local_target(nic))
+            : component.get_node();
     tester_.start_test(
         {.subject = component.key,
-         .target = component.is_local(nic) ? find_local_target(nic) : component.get_node(),
+         .target = target,
          .route = {component.get_plane(), label},
          .sibling = {nic.draw_plane(get_usable_planes(nic) & ~component.get_plane_bit()), label},
          .duration = health.get_test_duration(get_scale(profile, component))},

@@ -412,3 +412,14 @@ core_link_rate = "25Gbps"
 core_link_delay = "50us"
 """
         )
+
+
+class RepairedPlaneIncastTest(IncastTestCase):
+    def test_loss_tests_of_the_senders_do_not_overload_the_receiver(self) -> None:
+        self.assert_promise_holds(
+            """fabric = { hosts = 65 }
+job = { steps = 8 }
+traffic = [{ pattern = "incast", size = "16kB", jitter = "90us" }]
+fault = [{ target = "plane", plane = 0, kind = "flap", at = "300ms", duration = "200us", period = "30us", down_time = "15us" }]
+"""
+        )
