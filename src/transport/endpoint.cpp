@@ -185,7 +185,7 @@ void Endpoint::report_congestion(PacketHeader& header, Picoseconds now) {
 
 void Endpoint::report_leaf_demands(Picoseconds now) {
   leaf_arbiter_.send_report(nic_,
-                            {sender_.take_leaf_demand(*nic_.profile),
+                            {sender_.take_leaf_demand(*nic_.profile, now),
                              receiver_.take_leaf_demand(nic_), sender_.get_remote_backlog()},
                             health_.get_usable_planes(nic_), now);
 }

@@ -19,12 +19,12 @@ float UplinkPacer::get_share(const NicContext& nic) const {
 
 bool UplinkPacer::has_settled_planes() const { return lacking_score_ >= kSettledScore; }
 
-LeafDemand UplinkPacer::take_demand(const Profile& profile) {
+LeafDemand UplinkPacer::take_demand(const Profile& profile, Picoseconds now) {
   lacking_score_ = std::exchange(lacks_plane_, false)
                        ? std::min(lacking_score_ + kLackingStep, 2 * kSettledScore)
                        : std::max(lacking_score_, 1U) - 1;
   return {.weight = static_cast<float>(weight_),
-          .rate = controller_.estimate_demand(profile.byte_rate),
+          .rate = has_paused(profile, now) ? 1 : controller_.estimate_demand(profile.byte_rate),
           .planes = has_demand() ? planes_.take_planes(profile.port_count) : 0};
 }
 
@@ -35,7 +35,7 @@ void UplinkPacer::record_transmission(const NicContext& nic, const Transmission&
   const Profile& profile = *nic.profile;
   // A burst of every NIC at its start would leave a queue that takes a hundred times as long to
   // drain.
-  if (next_send_time_ < now - profile.loss_deadline) {
+  if (has_paused(profile, now)) {
     controller_.restart(now);
     next_send_time_ = now;
   }

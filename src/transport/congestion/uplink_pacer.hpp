@@ -30,7 +30,7 @@ class UplinkPacer {
   }
   [[nodiscard]] float get_backlog() const { return static_cast<float>(backlog_); }
   [[nodiscard]] bool has_demand() const { return weight_ != 0; }
-  [[nodiscard]] LeafDemand take_demand(const Profile& profile);
+  [[nodiscard]] LeafDemand take_demand(const Profile& profile, Picoseconds now);
 
   void record_transmission(const NicContext& nic, const Transmission& transmission,
                            Picoseconds now);
@@ -39,6 +39,11 @@ class UplinkPacer {
                                          Picoseconds now);
 
  private:
+  // Whether the next transmission restarts the controller, whose rate is that of earlier traffic.
+  [[nodiscard]] bool has_paused(const Profile& profile, Picoseconds now) const {
+    return next_send_time_ < now - profile.loss_deadline;
+  }
+
   Picoseconds next_send_time_ = -kNever;
   std::int64_t weight_ = 0;
   std::int64_t backlog_ = 0;

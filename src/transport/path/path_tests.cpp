@@ -74,7 +74,8 @@ bool PathHealth::start_due_test(NicContext& nic, Entry& entry, Picoseconds now) 
     // The senders of an incast have one peer, whose control buffer their tests would overflow.
     const NicId target =
         component.is_local(nic)
-            ? LinkArbiter::draw_remote_nic(nic, component.get_plane(), nic.draw_below(kNoIndex)).value_or(find_local_target(nic))
+            ? LinkArbiter::draw_remote_nic(nic, component.get_plane(), nic.draw_below(kNoIndex))
+                  .value_or(find_local_target(nic))
             : component.get_node();
     tester_.start_test(
         {.subject = component.key,

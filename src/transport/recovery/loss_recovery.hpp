@@ -64,7 +64,8 @@ class LossRecovery {
 
   explicit LossRecovery(const Profile& profile)
       : rtts_{RttEstimator(profile),
-              RttEstimator(profile.pod_profile ? *profile.pod_profile : profile), RttEstimator(profile)},
+              RttEstimator(profile.pod_profile ? *profile.pod_profile : profile),
+              RttEstimator(profile)},
         stripes_(rtts_[0].get_query_timeout()) {
     stripes_.set_expiry_age(rtts_[1].get_query_timeout(), /*is_in_own_pod=*/true);
   }

@@ -168,3 +168,26 @@ class SlowCoreArbiterTest(PodTestCase):
         late_ring = RING.replace("16MiB", "24MiB") + 'start = "500us"\n'
         summary = self.run_job(POD_ALL_TO_ALL + RING + late_ring, *assignments)
         self.assertLess(get_retransmitted_share(summary), 0.01)
+
+
+class StaleDemandTest(CliTestCase):
+    def test_step_after_one_that_ends_with_retransmissions_is_not_slow(self) -> None:
+        self.write_file(
+            "job.toml",
+            """job = { steps = 3 }
+traffic = [{ pattern = "all-to-all", size = "250kB" }]
+fault = [{ target = "host", host = 0, kind = "pause", at = "299990us", duration = "20us" }]
+[fabric]
+hosts = 16
+nics_per_host = 2
+nics_per_leaf = 4
+spines = 2
+pods = 4
+cores = 3
+core_link_delay = "100us"
+trimming = false
+""",
+        )
+        self.compute_digest("job.toml")
+        first, _, last = self.read_summary("last")["steps"]
+        self.assertLess(last["slowest_ns"], 1.1 * first["slowest_ns"])
