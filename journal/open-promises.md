@@ -43,3 +43,12 @@ Counts are runs that miss the promise. Unless a row says otherwise, its seeds we
 - **Lone packets.** Eight first bursts keep the queue full until 16 us, and it drains until 26. A packet that is trimmed at the start thus ends at 30.4 us, whenever it is sent again. Only a start below the line rate would change that.
 - **A receiver at 1 Gbit/s for 1 ms** takes 240 packets in that time, so no transport gives each of 512 senders one within the test's limit of 1 ms.
 - **The size of src/transport.** It grew by about 180 lines. The older rule for stalls behind deep buffers looked redundant, but also covers a peer that answers queries. No other rule was ablated.
+
+## Traced later, and still open
+
+| Case | Cause | Tried |
+| --- | --- | --- |
+| A short incast between pods with 125 us core links, beside a silently dead leaf: 3.1 to 3.7 times the fair share | A member that is lost while its siblings are trimmed counts as congestion. It is queried first, which takes a round trip, and its retransmission has no slot and can take the dead plane again: five round trips, where four pass | Retransmitting it at the loss timeout gave 3.10 for 3.65, and 0.98 of the time of 40 new incasts, at worst 1.2. Avoiding the plane of a queried member changed nothing. Neither was kept |
+| A pairwise exchange beside one failure: 14 of 24 random ones have a receiver below 85% in some window, against 15 | A receiver answers its rounds in order, so it idles for the whole lag of a late member. On typical hardware, healthy exchanges have such windows too | The [three](bugs/pairwise-timeout-beside-slow-member.md) [fixes](bugs/pairwise-new-connections-on-dead-leaf.md) [of](bugs/pairwise-slot-packets-on-dead-spine.md) the total goodput. Passing over a late round was [slower](pairwise-exchange.md) |
+| A broadcast beside a plane that fails silently before its chain has started: 2.2 times the ideal time | Each NIC finds the plane by its own first losses, and the next one waits for that | Nothing. A probe is slower than the first chunk, so a NIC would have to retire a port only because its sender omits it |
+| A dead core loses about 230 packets in every step | No scan covers the cores, and a core's entry expires between steps | Nothing. A scan by each NIC takes planes x spines x cores probes for each pod, so the cores need arbiters, and a directory like the links' |
