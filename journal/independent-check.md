@@ -133,7 +133,7 @@ The counts of the final code are in [tests/checker](../tests/checker/README.md#r
 | Find | State |
 | --- | --- |
 | SIGSEGV in the progress thread while a healthy communicator closed, once in about 4,400 closes: `~GroupEndpoint` left it a null exception to rethrow. The plug-in's own tests close too few | Fixed, with a deterministic test |
-| With interface 10, a rank that aborts with no transfer outstanding tells no peer while another communicator holds its endpoint, and the peer waits for ever. One of about 50 seeds showed it, in the last campaign: a rank was killed during the others' setup | A known issue. The check's ranks of that interface now follow a neighbor's abort, which makes it less strict there |
+| With interface 10, a rank that aborts with no transfer outstanding tells no peer while another communicator holds its endpoint, and the peer waits for ever. One of about 50 seeds showed it, in the last campaign: a rank was killed during the others' setup | The check was first made less strict there. That is undone, and [the bug is fixed](bugs/nccl-idle-abort-unreported.md) |
 | One step in nine of `incast-tail-loss` takes 3.06 times the fair share, and 2.95 in 0.3.0 | A known issue. On 40 seeds its owner counts 2 such runs, and 1 in 0.3.0 |
 
 | Planted defect, in a copy of the source | Caught by |
@@ -142,7 +142,7 @@ The counts of the final code are in [tests/checker](../tests/checker/README.md#r
 | Interface 11 shares one endpoint among communicators | The same, 3 of 3 |
 | A deregistration lets its transfers continue | The same, 1 of 3. It passed all three until the client waited 50 ms between the deregistration and the close |
 | One in 30 sends of a collective has a flipped bit | `torch_ended_ranks`, 2 of 2. At one in 50 of the sends above 70 kB, one seed passed |
-| A failed request counts as a success | **Not caught** by one seed of `torch_ended_ranks`: its jobs still ended with an error. I did not trace which check of the product raised it |
+| A failed request counts as a success | **Not caught** by one seed of `torch_ended_ranks`: its jobs still ended with an error. [The cause and the repair](bugs/checker-misses-false-success.md) came later |
 | A late packet overwrites a later pack's bytes | `udp_burst_network_faults`, 2 of 2; `udp_network_faults`, 2 of 3 |
 | A coordinator finishes without its quorum | `takeover_quorums`, 2 of 6, under the rule that preceded the takeover by half of the workers |
 | A checkpoint omits the core arbiters' reports | `batch_process_faults`, 1 of 2 seeds with pods. With two cores for each spine, as first drawn, it passed |
