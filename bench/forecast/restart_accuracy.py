@@ -63,6 +63,10 @@ def draw_job(seed: int) -> Job:
             'pattern = "all-to-all"\nsize = "32KiB"',
             'pattern = "all-to-all"\nsize = "32KiB"\nskew = 1.0',
             'pattern = "all-reduce"\nalgorithm = "tree"\nsize = "128KiB"',
+            'pattern = "ring"\nsize = "128KiB"\n'
+            '[[traffic]]\npattern = "all-to-all"\nsize = "32KiB"\nevery = 20',
+            'name = "first"\npattern = "all-to-all"\nsize = "16KiB"\n[[traffic]]\n'
+            'pattern = "ring"\nsize = "64KiB"\nafter = "first"\ncompute = "60ms"',
         ]
     )
     targets = ["fabric-link", "fabric-link", "nic-link", "spine", "leaf", "nic", "host"]

@@ -57,7 +57,7 @@ def measure_ratio(binary: Path, seed: int) -> float:
         assert status == 0, settings
     peak = usage.ru_maxrss / 1024
     print(f"{seed} {estimate:6.0f} {peak:6.0f} MiB {estimate / peak:5.2f}", *settings, flush=True)
-    return estimate / peak
+    return float(estimate / peak)
 
 
 def main() -> None:

@@ -61,7 +61,7 @@ class ServeCommand : public Command {
     scenario_options_.check_run_inputs(output_directory_, model.scenario, scenario_text);
     options.output_directory = output_directory_;
     options.make_client_service = [&](cluster::Network& network) {
-      return serve::make_gateway(model.topology, options.worker_timeout,
+      return serve::make_gateway(model.scenario, model.topology, options.worker_timeout,
                                  std::bind_front(&cluster::Network::schedule_task, &network));
     };
     options.announce_address = [](cluster::Address address) {

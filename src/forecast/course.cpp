@@ -29,7 +29,7 @@ Course::Course(const Job& job, const CostModel& costs, std::uint64_t index,
       index_(index),
       candidate_count_(candidate_count),
       bin_duration_(job.get_duration() / std::int64_t{kTimeBinCount} + Picoseconds{1}),
-      failure_tracker_(job, costs.failures, index),
+      failure_tracker_(job, costs, index),
       classes_(job.get_classes().size()) {}
 
 void Course::advance_steps(std::uint64_t end_step, Picoseconds end_time,
@@ -60,21 +60,22 @@ Course::PatternState& Course::get_pattern_state(BlockPattern pattern, Picosecond
   return entry->second;
 }
 
-std::optional<ClassifiedIncident> Course::find_failure(StepRun& run, Picoseconds first_end,
-                                                       const IdealTracker& tracker,
-                                                       const KindState& kind) {
+std::optional<FailureCause> Course::find_failure(StepRun& run, const StepLoads& loads,
+                                                 Picoseconds first_end, const IdealTracker& tracker,
+                                                 const KindState& kind) {
   const std::optional<FailureCause> cause =
-      failure_tracker_.find_cause(start_, first_end, resume_time_);
+      failure_tracker_.find_cause(run.first.kind.pattern, loads, start_, first_end, resume_time_);
   if (const std::uint64_t count = draw_success_count(kind.failure_probability);
       run.first.kind.event == StepEvent::kFailure && count < (cause ? 1 : run.count)) {
     run.count = count + 1;
-    return tracker.get_leader();
+    const Picoseconds duration = loads.ideal_time + run.first.overrun + kind.added_time;
+    return FailureCause{tracker.get_leader(), {}, std::max(duration, {})};
   }
   if (const std::uint64_t count = cause ? draw_success_count(cause->span.probability) : UINT64_MAX;
       cause && count < run.count &&
       (count == 0 || start_ + static_cast<std::int64_t>(count) * run.period < cause->span.end)) {
     run.count = count + 1;
-    return cause->incident;
+    return cause;
   }
   return std::nullopt;
 }
@@ -120,8 +121,8 @@ void Course::add_steps(const StepLoads& loads, std::uint64_t max_count) {
         std::min({max_count, divide_rounding_up(bin_end - start_, run.period),
                   static_cast<std::uint64_t>((state.next_change - exposure_end) / run.period) + 1});
   }
-  const std::optional<ClassifiedIncident> cause =
-      has_writes ? find_failure(run, exposure_end, tracker, kind) : std::nullopt;
+  const std::optional<FailureCause> cause =
+      has_writes ? find_failure(run, loads, exposure_end, tracker, kind) : std::nullopt;
 
   record_steps(run, tracker, kind);
   if (const std::uint64_t success_count = run.count - (cause ? 1 : 0);
@@ -139,13 +140,9 @@ void Course::add_steps(const StepLoads& loads, std::uint64_t max_count) {
   const Picoseconds next_start =
       std::max(last_start + run.period + draw_lateness(run, kind),
                last_start + std::min(run.period, ideal_end - start_ + round_trip));
-  if (cause && state.event != StepEvent::kFailure) {  // Its writes end at their timeout.
-    previous_end_ = last_start + std::max(duration, costs_->failures != nullptr
-                                                        ? costs_->failures->get_failure_duration()
-                                                        : scenario.transport.timeout);
-  }
   if (cause) {
-    restart_job(*cause, last_start,
+    previous_end_ = last_start + cause->duration;
+    restart_job(cause->incident, last_start,
                 std::max(next_start, scenario.job.get_next_start(last_start, previous_end_)));
   }
   step_ += run.count;

@@ -60,9 +60,9 @@ class Course {
 
   PatternState& get_pattern_state(BlockPattern pattern, Picoseconds ideal_time);
   // Returns the cause if a step of `run` fails, and then ends `run` with that step.
-  std::optional<ClassifiedIncident> find_failure(StepRun& run, Picoseconds first_end,
-                                                 const IdealTracker& tracker,
-                                                 const KindState& kind);
+  std::optional<FailureCause> find_failure(StepRun& run, const StepLoads& loads,
+                                           Picoseconds first_end, const IdealTracker& tracker,
+                                           const KindState& kind);
   // Adds up to `max_count` steps that have `loads`.
   void add_steps(const StepLoads& loads, std::uint64_t max_count);
   void track_aftermath(StepState& state);

@@ -1,6 +1,7 @@
 #include "forecast/failure_survey.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <queue>
 #include <ranges>
@@ -47,9 +48,11 @@ std::optional<std::pair<Picoseconds, Picoseconds>> FailureSurvey::ProbedIncident
   return std::nullopt;
 }
 
-FailureSurvey::FailureSurvey(const Job& job)
+FailureSurvey::FailureSurvey(const Job& job, BlockPattern pattern)
     : job_(&job),
-      ideal_time_(job.get_pattern_loads(job.get_pattern(0)).ideal_time),
+      pattern_(pattern),
+      loads_(&job.get_pattern_loads(pattern)),
+      ideal_time_(loads_->ideal_time),
       job_period_(std::max(job.get_scenario().job.get_next_start({}, ideal_time_), ideal_time_)),
       probe_period_(
           std::max(job_period_, 2 * (ideal_time_ + job.get_scenario().transport.timeout))) {
@@ -288,53 +291,70 @@ std::optional<FailureSurvey::Probe> FailureSurvey::find_next_probe() const {
   return probe;
 }
 
-Sample FailureSurvey::make_sample(const Probe& probe, bool is_isolated) const {
-  const Fault& fault = probe.incident.fault;
-  Sample sample{.probed_incident = probe.incident.id, .is_isolated = is_isolated};
-  Picoseconds start = probe.time.value_or(Picoseconds{0});
-  if (!probe.time) {
-    // The first step meets the fault at a random phase, among those at which it can fail.
-    const Picoseconds outage_end =
-        fault.kind == FaultKind::kFlap ? fault.start + fault.down_time : fault.end;
-    const Picoseconds range = std::clamp(
-        outage_end - fault.start - job_->get_scenario().transport.timeout, {}, job_period_);
-    start =
-        std::max(fault.start - ideal_time_, {}) +
-        scale_time(range, convert_to_unit_interval(hash_values(
-                              job_->get_scenario().seed, SurveyDraw::kPhase, probe.incident.id)));
-    sample.warm_up_count = start >= probe_period_ ? 1 : 0;
+Picoseconds FailureSurvey::draw_first_start(const ClassifiedIncident& incident) const {
+  constexpr int kMaxDrawCount = 256;
+  const Fault& fault = incident.fault;
+  for (int index = 0; index < kMaxDrawCount; ++index) {
+    const double phase = convert_to_unit_interval(
+        hash_values(job_->get_scenario().seed, SurveyDraw::kPhase, incident.id, index));
+    const Picoseconds start = fault.start - ideal_time_ + scale_time(job_period_, phase);
+    if (start.count() >= 0 && job_->can_fail_step(fault, *loads_, start, start + ideal_time_)) {
+      return start;
+    }
   }
-  const std::int64_t step_count = probe.time ? 1 : 2;
-  const auto warm_up_count = static_cast<std::int64_t>(sample.warm_up_count);
-  const std::int64_t first_index = start / job_period_;
-  for (std::int64_t offset = -warm_up_count; offset < step_count; ++offset) {
-    sample.steps.push_back({static_cast<std::uint64_t>(first_index + offset),
+  return fault.start;
+}
+
+std::optional<std::uint64_t> FailureSurvey::find_middle_step(Picoseconds time) const {
+  constexpr std::uint64_t kMaxDistance = 16;
+  const std::uint64_t first = std::max<std::uint64_t>(time / job_period_, 1);
+  for (std::uint64_t step = first; step < first + kMaxDistance; ++step) {
+    if (std::ranges::all_of(std::array{step - 1, step, step + 1}, [this](std::uint64_t other) {
+          return job_->get_pattern(other) == pattern_;
+        })) {
+      return step;
+    }
+  }
+  return std::nullopt;
+}
+
+// Steps that are never consecutive have no step before them to compare with, so their probes are
+// isolated.
+Sample FailureSurvey::make_sample(const Probe& probe, bool is_isolated) const {
+  const Picoseconds start = probe.time ? *probe.time : draw_first_start(probe.incident);
+  const std::optional<std::uint64_t> middle_step = find_middle_step(start);
+  const bool has_neighbors = middle_step && !probe.time;
+  const std::int64_t warm_up_count = has_neighbors && start >= probe_period_ ? 1 : 0;
+  Sample sample{.warm_up_count = static_cast<std::size_t>(warm_up_count),
+                .probed_incident = probe.incident.id,
+                .is_isolated = is_isolated || !middle_step};
+  for (std::int64_t offset = -warm_up_count; offset < (has_neighbors ? 2 : 1); ++offset) {
+    sample.steps.push_back({middle_step.value_or(loads_->step) + offset,
                             start + offset * probe_period_,
                             ideal_time_,
                             {},
-                            {.event = offset < 0 ? StepEvent::kHealthy : StepEvent::kSteady}});
+                            {pattern_, offset < 0 ? StepEvent::kHealthy : StepEvent::kSteady}});
   }
   return sample;
 }
 
-std::vector<Sample> FailureSurvey::draw_probes(std::uint64_t step_budget) {
-  std::vector<Sample> samples;
-  while (const std::optional<Probe> probe = find_next_probe()) {
-    const auto earlier = probed_incidents_.find(probe->incident.id);
-    Sample sample =
-        make_sample(*probe, earlier != probed_incidents_.end() && earlier->second.is_masked);
-    if (sample.steps.size() > step_budget) {
-      break;
-    }
-    step_budget -= sample.steps.size();
-    ProbedIncident& probed =
-        probed_incidents_.try_emplace(probe->incident.id, ProbedIncident{probe->incident})
-            .first->second;
-    probed.is_pending = true;
-    probed.has_end_probe |= probe->time.has_value();
-    samples.push_back(std::move(sample));
+std::optional<Sample> FailureSurvey::draw_probe(std::uint64_t step_budget) {
+  const std::optional<Probe> probe = find_next_probe();
+  if (!probe) {
+    return std::nullopt;
   }
-  return samples;
+  const auto earlier = probed_incidents_.find(probe->incident.id);
+  Sample sample =
+      make_sample(*probe, earlier != probed_incidents_.end() && earlier->second.is_masked);
+  if (sample.steps.size() > step_budget) {
+    return std::nullopt;
+  }
+  ProbedIncident& probed =
+      probed_incidents_.try_emplace(probe->incident.id, ProbedIncident{probe->incident})
+          .first->second;
+  probed.is_pending = true;
+  probed.has_end_probe |= probe->time.has_value();
+  return sample;
 }
 
 void FailureSurvey::add_results(const Sample& probe, std::span<const sweep::StepResult> results) {
@@ -345,12 +365,11 @@ void FailureSurvey::add_results(const Sample& probe, std::span<const sweep::Step
     probed.is_masked = true;
     return;
   }
-  const Picoseconds timeout = job_->get_scenario().transport.timeout;
   for (std::size_t index = probe.warm_up_count; index < results.size(); ++index) {
     const Picoseconds start = probe.steps[index].start;
     // A success while a flapping link is up, or after the fault, says nothing of it.
     if (results[index].has_failed || index == probe.warm_up_count ||
-        can_fail_step(probed.incident.fault, start, start + ideal_time_, timeout)) {
+        job_->can_fail_step(probed.incident.fault, *loads_, start, start + ideal_time_)) {
       probed.outcomes[start] = results[index].has_failed;
     }
     if (results[index].has_failed) {

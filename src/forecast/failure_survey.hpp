@@ -28,13 +28,13 @@ struct FailureSpan {
 // reasons.
 class FailureSurvey {
  public:
-  // `job` must outlive the object.
-  explicit FailureSurvey(const Job& job);
+  // Of the steps with `pattern`. `job` must outlive the object.
+  FailureSurvey(const Job& job, BlockPattern pattern);
 
   // `step` of an ordinary sample has failed, against its ideal time.
   void add_failed_step(const StepRecord& step);
-  // With at most `step_budget` steps, and without their faults.
-  std::vector<Sample> draw_probes(std::uint64_t step_budget);
+  // With at most `step_budget` steps, and without its faults.
+  std::optional<Sample> draw_probe(std::uint64_t step_budget);
   void add_results(const Sample& probe, std::span<const sweep::StepResult> results);
   // Call after each round. With `is_final`, each failed step gets an incident without more probes.
   void explain_failed_steps(bool is_final);
@@ -92,6 +92,10 @@ class FailureSurvey {
   [[nodiscard]] bool is_eligible(const ClassifiedIncident& incident) const;
   [[nodiscard]] std::optional<Probe> find_next_probe() const;
   [[nodiscard]] std::optional<Probe> find_follow_up(const ProbedIncident& probed) const;
+  // The start of a first step that `incident` can fail, at a random phase.
+  [[nodiscard]] Picoseconds draw_first_start(const ClassifiedIncident& incident) const;
+  // A step near `time` that has the pattern, like those before and after it.
+  [[nodiscard]] std::optional<std::uint64_t> find_middle_step(Picoseconds time) const;
   [[nodiscard]] Sample make_sample(const Probe& probe, bool is_isolated) const;
   // The latest start of a step that `fault` can fail.
   [[nodiscard]] Picoseconds get_last_start(const Fault& fault) const;
@@ -99,6 +103,8 @@ class FailureSurvey {
   [[nodiscard]] FailureSpan compute_span(const ProbedIncident& probed, double quantile) const;
 
   const Job* job_;
+  BlockPattern pattern_;
+  const StepLoads* loads_;
   Picoseconds ideal_time_;
   Picoseconds job_period_;
   Picoseconds probe_period_;       // It lets a failed step end.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -12,19 +13,22 @@ namespace spray::forecast {
 struct FailureCause {
   ClassifiedIncident incident;
   FailureSpan span;
+  Picoseconds duration;  // Of a failed step.
+  bool has_met_step = false;
 };
 
 // Follows the failures of one course that no step's ideal time shows: a host that crashes while it
-// has no open write, and those of a FailureSurvey.
+// has no open write, and those of the surveys.
 class FailureTracker {
  public:
-  // `job` and the optional `survey` must outlive the tracker.
-  FailureTracker(const Job& job, const FailureSurvey* survey, std::uint64_t course_index)
-      : job_(&job), survey_(survey), course_index_(course_index), stream_(job.get_classes()) {}
+  // The references must outlive the tracker.
+  FailureTracker(const Job& job, const CostModel& costs, std::uint64_t course_index)
+      : job_(&job), costs_(&costs), course_index_(course_index), stream_(job.get_classes()) {}
 
-  // For the step from `start` to `end`, which must not decrease. The job has run since
-  // `resume_time`.
-  std::optional<FailureCause> find_cause(Picoseconds start, Picoseconds end,
+  // For the step with `pattern` and `loads` from `start`, which must not decrease, to `end`. The
+  // job has run since `resume_time`.
+  std::optional<FailureCause> find_cause(BlockPattern pattern, const StepLoads& loads,
+                                         Picoseconds start, Picoseconds end,
                                          Picoseconds resume_time);
 
   // Whether another course can have other failures.
@@ -34,10 +38,10 @@ class FailureTracker {
   [[nodiscard]] bool is_crash_of_job(const Fault& fault) const;
 
   const Job* job_;
-  const FailureSurvey* survey_;
+  const CostModel* costs_;
   std::uint64_t course_index_;
   IncidentStream stream_;
-  std::vector<FailureCause> causes_;
+  std::map<BlockPattern, std::vector<FailureCause>> causes_;
   bool is_uncertain_ = false;
 };
 

@@ -56,24 +56,56 @@ Forecast::Forecast(StreamedScenario streamed, SamplingLimits limits, std::uint32
   for (IncidentStream stream(job_.get_classes()); stream.get_next_start() < job_.get_duration();) {
     ++incident_counts_[stream.pop_incident().fault_class];
   }
+  for (const auto& [kind, totals] : timeline_.kinds) {
+    if (totals.ideal_time != 0.0) {
+      surveys_.try_emplace(kind.pattern, job_, kind.pattern);
+    }
+  }
+}
+
+bool Forecast::test_surveys(bool (FailureSurvey::*predicate)() const) const {
+  return std::ranges::any_of(surveys_,
+                             [&](const auto& entry) { return (entry.second.*predicate)(); });
+}
+
+// The surveys take turns.
+std::vector<Sample> Forecast::draw_probes(std::uint64_t step_budget) {
+  std::vector<Sample> probes;
+  for (std::size_t earlier_count = SIZE_MAX;
+       std::exchange(earlier_count, probes.size()) != probes.size();) {
+    for (auto& [pattern, survey] : surveys_) {
+      if (std::optional<Sample> probe = survey.draw_probe(step_budget)) {
+        step_budget -= probe->steps.size();
+        probes.push_back(std::move(*probe));
+      }
+    }
+  }
+  return probes;
+}
+
+void Forecast::explain_failed_steps(bool is_final) {
+  for (auto& [pattern, survey] : surveys_) {
+    survey.explain_failed_steps(is_final);
+  }
 }
 
 // Only probes can narrow the spread between the courses by much.
 bool Forecast::is_precise() const {
   constexpr double kNegligibleShare = 0.25;
   const double max_half_width = limits_.precision * std::abs(timeline_.lost_time.mean);
-  return !survey_.has_required_probes() &&
+  return !test_surveys(&FailureSurvey::has_required_probes) &&
          (compute_lost_time_half_width() <= max_half_width ||
-          (!survey_.has_probes() && compute_half_width(strata_.compute_error(timeline_)) <=
-                                        kNegligibleShare * max_half_width));
+          (!test_surveys(&FailureSurvey::has_probes) &&
+           compute_half_width(strata_.compute_error(timeline_)) <=
+               kNegligibleShare * max_half_width));
 }
 
 void Forecast::plan_round(const ProgressHandler& handle_progress) {
   const std::size_t sample_count = samples_.size();
   draw_round();
   if (samples_.size() == sample_count) {
-    is_timeline_stale_ |= survey_.has_unexplained_steps();
-    survey_.explain_failed_steps(/*is_final=*/true);
+    is_timeline_stale_ |= test_surveys(&FailureSurvey::has_unexplained_steps);
+    explain_failed_steps(/*is_final=*/true);
     update_timeline(handle_progress);
   }
 }
@@ -89,7 +121,7 @@ void Forecast::draw_round() {
   is_last_round_ = step_budget < round_size;
   // A failure costs far more than the transport's excess.
   std::vector<Sample> probes =
-      survey_.draw_probes(survey_.has_failures() ? round_size * 3 / 4 : round_size / 2);
+      draw_probes(test_surveys(&FailureSurvey::has_failures) ? round_size * 3 / 4 : round_size / 2);
   const std::uint64_t strata_budget = round_size - count_sample_steps(probes);
   std::vector<Sample> samples =
       strata_.draw_samples(planned_timeline_, std::min(step_budget, strata_budget));
@@ -111,15 +143,16 @@ void Forecast::finish_round(std::span<const std::vector<sweep::StepResult>> resu
   for (const std::vector<sweep::StepResult>& steps : results) {
     const Sample& sample = samples_.at(results_.size());
     if (sample.probed_incident) {
-      survey_.add_results(sample, steps);
+      surveys_.at(sample.steps.back().kind.pattern).add_results(sample, steps);
     } else {
       for (const StepRecord& step : strata_.add_results(sample, steps)) {
-        survey_.add_failed_step(step);
+        surveys_.try_emplace(step.kind.pattern, job_, step.kind.pattern)
+            .first->second.add_failed_step(step);
       }
     }
     results_.push_back(steps);
   }
-  survey_.explain_failed_steps(/*is_final=*/false);
+  explain_failed_steps(/*is_final=*/false);
   is_timeline_stale_ = true;
   // The first results can change the steps' starts and reveal failures; later ones seldom do.
   constexpr int kReplannedRoundCount = 2;
@@ -135,7 +168,11 @@ void Forecast::finish_round(std::span<const std::vector<sweep::StepResult>> resu
 void Forecast::update_timeline(const ProgressHandler& handle_progress) {
   if (is_timeline_stale_) {
     CostModel costs = strata_.make_cost_model();
-    costs.failures = survey_.has_failures() ? &survey_ : nullptr;
+    for (const auto& [pattern, survey] : surveys_) {
+      if (survey.has_failures()) {
+        costs.failures[pattern] = &survey;
+      }
+    }
     timeline_ = compute_timeline(job_, costs, handle_progress);
     is_timeline_stale_ = false;
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -64,6 +65,10 @@ class Forecast {
  private:
   [[nodiscard]] bool is_precise() const;
   [[nodiscard]] double compute_lost_time_half_width() const;
+  // Whether `predicate` holds for any of `surveys_`.
+  [[nodiscard]] bool test_surveys(bool (FailureSurvey::*predicate)() const) const;
+  std::vector<Sample> draw_probes(std::uint64_t step_budget);
+  void explain_failed_steps(bool is_final);
   void draw_round();
   void update_timeline(const ProgressHandler& handle_progress);
 
@@ -73,7 +78,7 @@ class Forecast {
   bool is_timeline_stale_ = false;
   Timeline planned_timeline_;  // Its step counts divide the samples.
   Strata strata_;
-  FailureSurvey survey_{job_};
+  std::map<BlockPattern, FailureSurvey> surveys_;  // Of the patterns with writes.
   std::vector<std::uint64_t> incident_counts_;
   std::vector<Sample> samples_;
   std::vector<std::vector<sweep::StepResult>> results_;

@@ -95,12 +95,37 @@ Picoseconds find_outage_start(const Fault& fault, Picoseconds time) {
   return time - phase + (phase < fault.down_time ? Picoseconds{0} : fault.period);
 }
 
-bool can_fail_step(const Fault& fault, Picoseconds start, Picoseconds end, Picoseconds timeout) {
+bool Job::can_fail_step(const Fault& fault, const StepLoads& loads, Picoseconds start,
+                        Picoseconds end) const {
+  const Scenario& scenario = get_scenario();
+  const Picoseconds timeout = scenario.transport.timeout;
   const bool has_long_outages = fault.kind == FaultKind::kFlap && fault.down_time >= timeout;
   const Picoseconds outage_start = has_long_outages ? find_outage_start(fault, start) : fault.start;
   const Picoseconds outage_end =
       has_long_outages ? std::min(outage_start + fault.down_time, fault.end) : fault.end;
-  return outage_start < end && outage_end - std::max(start, outage_start) >= timeout;
+  // A packet that is sent between these offsets is lost for a whole timeout.
+  const Picoseconds first = std::max(outage_start - start, {});
+  const Picoseconds last = outage_end - timeout - start;
+  if (outage_start >= end || last < first) {
+    return false;
+  }
+  if (first.count() == 0 && last >= end - start) {
+    return true;
+  }
+  const Picoseconds lateness =
+      end - start - loads.ideal_time + scenario.fabric.get_unloaded_round_trip();
+  const metrics::StepFaults no_faults;
+  return std::ranges::any_of(
+      metrics::list_covered_resources(fault, topology_), [&](metrics::Resource resource) {
+        const ResourceLoad* const load = loads.find_load(get_resource_key(resource));
+        if (load == nullptr) {
+          return false;
+        }
+        metrics::ResourceTimeline timeline(scenario, topology_, no_faults, resource);
+        return std::ranges::any_of(load->periods, [&](const Demand& period) {
+          return period.start <= last && timeline.compute_finish_time(period) + lateness > first;
+        });
+      });
 }
 
 const ResourceLoad* StepLoads::find_load(ResourceKey key) const {

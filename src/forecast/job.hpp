@@ -31,9 +31,6 @@ inline bool is_lossy(const Fault& fault) {
 // The start of the outage that is in effect at `time`, or of the next one.
 Picoseconds find_outage_start(const Fault& fault, Picoseconds time);
 
-// Whether `fault` is in effect in the step from `start` to `end`, and then for a whole `timeout`.
-bool can_fail_step(const Fault& fault, Picoseconds start, Picoseconds end, Picoseconds timeout);
-
 // The traffic of one step, without faults.
 struct StepLoads {
   std::uint64_t step = 0;
@@ -88,6 +85,10 @@ class Job {
                                                                             NicId source) const;
   // Whether a connection that has `plane_count` planes to itself might outlast the step.
   [[nodiscard]] bool can_connection_overrun(const StepLoads& loads, int plane_count) const;
+  // Whether `fault` meets a busy period of the step with `loads` from `start` to `end`, and then
+  // lasts for a whole timeout.
+  [[nodiscard]] bool can_fail_step(const Fault& fault, const StepLoads& loads, Picoseconds start,
+                                   Picoseconds end) const;
   // Those of the first step that has `pattern`.
   [[nodiscard]] const StepLoads& get_pattern_loads(BlockPattern pattern) const;
   // Those of some step with the pattern of `step`. If the steps draw their traffic, each slice of

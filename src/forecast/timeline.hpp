@@ -76,8 +76,8 @@ class FailureSurvey;
 
 struct CostModel {
   std::function<StepCost(const StepKind&, Picoseconds ideal_time)> get_cost;  // Thread-safe.
-  std::vector<double> type_excesses;        // By fault type: what the transport loses to it alone.
-  const FailureSurvey* failures = nullptr;  // Null if it has found none.
+  std::vector<double> type_excesses;  // By fault type: what the transport loses to it alone.
+  std::map<BlockPattern, const FailureSurvey*> failures{};  // Those that have found any.
 };
 
 struct ClassCost {

@@ -10,7 +10,7 @@ LOSSY_CORE_SCENARIO = """
 seed = 112
 job = { steps = 150 }
 output = { writes = false }
-traffic = [{ pattern = "broadcast", size = "128KiB" }]
+traffic = [{ pattern = "broadcast", size = "128KiB", name = "block-0" }]
 [fabric]
 hosts = 12
 nics_per_host = 2
@@ -30,6 +30,14 @@ at = "9942.5ms"
 count = 2
 stagger = "9s"
 duration = "8s"
+[[fault]]
+target = "leaf"
+kind = "degrade"
+rate = "25Gbps"
+at = "7389.5ms"
+count = 2
+stagger = "9s"
+duration = "2s"
 """
 
 SHORT_WRITE_SCENARIO = """

@@ -65,10 +65,11 @@ struct Client {
 
 class Gateway final : public cluster::ClientService {
  public:
-  Gateway(const Topology& topology, cluster::Milliseconds client_timeout,
+  Gateway(const Scenario& scenario, const Topology& topology, cluster::Milliseconds client_timeout,
           TaskScheduler schedule_task)
       : topology_(topology),
         allocator_(topology),
+        peer_window_size_(compute_peer_window_size(scenario)),
         liveness_(compute_liveness(client_timeout)),
         schedule_task_(std::move(schedule_task)),
         pacer_(engine::get_window_duration(topology.get_config())) {}
@@ -648,7 +649,7 @@ class Gateway final : public cluster::ClientService {
 
   const Topology& topology_;
   NicAllocator allocator_;
-  std::uint64_t peer_window_size_ = compute_peer_window_size(topology_.get_config());
+  std::uint64_t peer_window_size_;
   cluster::Liveness liveness_;
   TaskScheduler schedule_task_;
   ClockPacer pacer_;
@@ -674,10 +675,11 @@ class Gateway final : public cluster::ClientService {
 
 }  // namespace
 
-std::unique_ptr<cluster::ClientService> make_gateway(const Topology& topology,
+std::unique_ptr<cluster::ClientService> make_gateway(const Scenario& scenario,
+                                                     const Topology& topology,
                                                      cluster::Milliseconds client_timeout,
                                                      TaskScheduler schedule_task) {
-  return std::make_unique<Gateway>(topology, client_timeout, std::move(schedule_task));
+  return std::make_unique<Gateway>(scenario, topology, client_timeout, std::move(schedule_task));
 }
 
 }  // namespace spray::serve

@@ -5,6 +5,7 @@
 
 #include "base/topology.hpp"
 #include "cluster/coordinator/client_service.hpp"
+#include "scenario/scenario.hpp"
 
 namespace spray::serve {
 
@@ -17,7 +18,8 @@ using TaskScheduler =
 // back, a whole round at a time: after a rollback, the clients have seen a consistent prefix.
 //
 // A client that is silent for `client_timeout` has crashed. `topology` must outlive the gateway.
-std::unique_ptr<cluster::ClientService> make_gateway(const Topology& topology,
+std::unique_ptr<cluster::ClientService> make_gateway(const Scenario& scenario,
+                                                     const Topology& topology,
                                                      cluster::Milliseconds client_timeout,
                                                      TaskScheduler schedule_task);
 

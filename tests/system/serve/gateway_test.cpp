@@ -149,7 +149,7 @@ class GatewayTest : public testing::Test {
 
   Topology topology_{make_fabric()};
   std::unique_ptr<cluster::ClientService> gateway_ =
-      make_gateway(topology_, std::chrono::seconds(6), [](const auto&... /*timer*/) {});
+      make_gateway(Scenario{}, topology_, std::chrono::seconds(6), [](const auto&... /*timer*/) {});
   std::shared_ptr<ClientChannel> sender_;
   std::shared_ptr<ClientChannel> receiver_;
   std::uint64_t epoch_ = 0;

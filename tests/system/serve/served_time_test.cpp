@@ -1,5 +1,6 @@
 // Served times equal the fabric's, and no client's threads, disk or drains affect another client.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <sys/syscall.h>
@@ -124,20 +125,35 @@ TEST(ServedTimeTest, NextClientOfNicHasNoDrainOfItsPredecessor) {
   EXPECT_GT(sender.endpoint.get_plane_evidence()[0].sent_packets, 0);
 }
 
-TEST(ServedTimeTest, SlowManyWritesTakeTheTimeOfOneOverLongLinks) {
+// Returns the larger time of 3 and of 96 writes, over that of one write of the same bytes.
+double measure_slowdown_of_many_writes(const ServeProcess& cluster) {
   constexpr std::size_t kSize = std::size_t{96} << 20;
-  const ServeProcess cluster("pods = 2\ncores = 4\ncore_link_delay = '150us'\n");
   Host sender(0, cluster.make_options("0"));
   const Host receiver(kSize, cluster.make_options("15"));
   measure_writes(sender, receiver, kSize, 1);
+  const cluster::Seconds expected_time = measure_writes(sender, receiver, kSize, 1);
+  const std::chrono::nanoseconds large_time = measure_writes(sender, receiver, kSize / 3, 3);
+  return std::max(large_time, measure_writes(sender, receiver, kSize / 96, 96)) / expected_time;
+}
 
-  const std::chrono::nanoseconds expected_time = measure_writes(sender, receiver, kSize, 1);
+TEST(ServedTimeTest, SlowManyWritesTakeTheTimeOfOneOverLongLinks) {
+  EXPECT_LT(measure_slowdown_of_many_writes(
+                ServeProcess("pods = 2\ncores = 4\ncore_link_delay = '150us'\n")),
+            1.05);
+}
 
-  for (const std::size_t write_count : {3, 96}) {
-    EXPECT_LT(measure_writes(sender, receiver, kSize / write_count, write_count),
-              1.05 * expected_time)
-        << write_count;
-  }
+TEST(ServedTimeTest, SlowManyWritesTakeTheTimeOfOneBesideADelayFault) {
+  EXPECT_LT(measure_slowdown_of_many_writes(ServeProcess(
+                "[[fault]]\ntarget = 'nic'\nnic = 15\nkind = 'delay'\nextra_delay = '600us'\n")),
+            1.05);
+}
+
+TEST(SlowKnownIssueServedTimeTest, ManyWritesTakeTheTimeOfOneBesideAnInjectedDelay) {
+  const ServeProcess cluster;
+  std::ignore =
+      cluster.run_command("inject", {"target=nic", "nic=15", "kind=delay", "extra_delay=600us"});
+  const double slowdown = measure_slowdown_of_many_writes(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 1.05), "slowdown");
 }
 
 // The clock runs while the client sleeps, because the scenario's packets are in flight.

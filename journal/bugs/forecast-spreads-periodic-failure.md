@@ -1,0 +1,19 @@
+# Probes failed every step for a link that only some steps use
+
+Found by an independent test of the first version of the probes.
+
+## Symptom
+
+With ECMP, a dead link of a block with `every = 600` gave 95.6% where 8.3% is lost. An outage during a step's computation gave a restart although it met no packet.
+
+## Cause
+
+A failure's span applied to all steps, and to any outage between a step's start and end.
+
+## Fix
+
+Each set of blocks has its own survey. An outage must meet a busy period of a resource that it covers, both in the timeline and for the phase of its probe.
+
+## Test
+
+`HashedLinkForecastTest`.
