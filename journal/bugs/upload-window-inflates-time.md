@@ -18,4 +18,4 @@ Cost: the workers hold one more unstaged write for each pair of clients. The att
 
 ## Test
 
-`ServedTimeTest.SlowManyWritesTakeTheTimeOfOneOverLongLinks` and `BesideADelayFault`; the rest is `SlowKnownIssueServedTimeTest`.
+`ServedTimeTest.SlowManyWritesTakeTheTimeOfOneOverLongLinks` and `SlowManyWritesTakeTheFabricsTimeBesideADelayFault`; the rest is `SlowKnownIssueServedTimeTest`.
