@@ -35,6 +35,30 @@ One IPv4 address gains nothing at 5 s, since its eight refusals take 8 s. One re
 
 A firewall that rejects all planes for longer than that delay cannot be told from closed ports.
 
+## Many endpoints on a host
+
+The kernel's limit is for each destination host, so eight refusals for each endpoint and peer [took minutes](bugs/killed-host-detected-late.md) with several ranks.
+Beyond loopback one is now enough, but only from the port that took the latest acknowledged data: a firewall that has always rejected some planes then fails no paused peer.
+A peer that has taken no data is checked on its first plane. Requiring all of its ports would have left the first all-to-all after a kill as slow as before.
+
+Eight independent ranks still need eight refusals. The table has the seconds from the kill of eight ranks to the error of the last of eight survivors, through the NCCL plug-in,
+between two namespaces with one address each, on a loaded machine. No survivor has a connection to another, so none learns of it from an abort.
+
+| Design | Each with all eight | Each with one |
+| --- | --- | --- |
+| 0.4.0, with four ranks a host | 44 to over 90 | |
+| One refusal, and checks from 0.5 s of silence on. The close backs off | 10.1, 13.1 | 9.4, 9.6 |
+| The close also gives up silent peers on a host that refuses | 12.1, 12.1, 12.1, 14.1, 14.2, 15.2 | |
+| An endpoint with a refusal also sends nothing to that host's other silent peers for a while, and its close skips them. Chosen | 9.1, 9.2, 9.2, 10.1, 10.2, 11.1 | 9.2, 10.7 |
+
+The third row was a wrong guess: it made the first ranks fail at 6.4 s in place of 10 s, but a rank that reports its failure and closes sends densely to its other dead peers, just when the next refusal is due.
+
+| Rejected without a trial | Reason |
+| --- | --- |
+| A TCP connection, whose reset has no rate limit | It needs a listening port and a new address format, and a firewall that admits only the UDP ports would fail every paused peer |
+| Checks on a fast timer, which would win every refusal | Hundreds of stalled senders would fill a slow port with them |
+| Failing every silent peer on a host that has refused | One may only be paused |
+
 ## Close
 
 The journal had rejected a confirmation, because a satisfied sender that has exited is as silent as one in an outage. Two things separate them now: a sender that closes says so, and one that exits has a closed port.

@@ -37,9 +37,12 @@ bool CloseHandshake::has_ended(NicId id, WallTime wall_time) {
   const PortState state = port_checker_.check_ports(id);
   const std::uint32_t copy_count =
       round_count_ * kPlanesPerRound / sockets_.get_address().plane_count;
-  return (state == PortState::kClosed && copy_count >= 1) ||
-         (state == PortState::kHostRefuses && copy_count >= 2 &&
-          wall_time >= peers_.get_peer(id).last_packet_time + kMaxQueryInterval);
+  const Peer& peer = peers_.get_peer(id);
+  if (state == PortState::kClosed && !PortChecker::is_rate_limited(peer)) {
+    return copy_count >= 1;  // Every port has refused.
+  }
+  return state != PortState::kUnknown && copy_count >= 2 &&
+         wall_time >= peer.last_packet_time + kMaxQueryInterval;
 }
 
 void CloseHandshake::begin_close(Picoseconds now, WallTime wall_time) {

@@ -17,10 +17,9 @@ PortState PortChecker::check_ports(NicId id) {
     checks = {peer.last_packet_time, checks.silence_number + 1};
   }
   receive_refusals();
-  const PlaneMask known_planes = (PlaneMask{1} << peer.known_plane_count) - 1;
-  const PlaneMask planes = is_rate_limited(peer) && (peer.reached_planes & known_planes) != 0
-                               ? peer.reached_planes
-                               : known_planes;
+  const PlaneMask planes = is_rate_limited(peer)
+                               ? PlaneMask{1} << peer.reached_plane % peer.known_plane_count
+                               : (PlaneMask{1} << peer.known_plane_count) - 1;
   // A live peer gets one check. On loopback the refusal precedes the end of the send.
   visit_planes(planes & ~checks.refused_planes, [&](std::uint32_t plane) {
     if (plane == transport::find_lowest_bit(planes) || checks.refused_planes != 0) {
