@@ -301,16 +301,19 @@ class SlowSweepFailureTest(SweepTestCase):
             self.assertEqual(coordinator.log.count(f"{name}: epoch 1 starts"), 1)
             wait_until((self.directory / "out" / name / "summary.json").exists)
 
-    def check_small_runs_finish(self, *limit_options: str, thread_count: int = 1) -> None:
+    def check_small_runs_finish(self, *limits: str, thread_count: int = 1) -> list[SprayProcess]:
         self.write_file("job.toml", '[fabric]\n[[traffic]]\npattern = "ring"\nsize = "1MiB"\n')
         self.sweep_options = ("--seeds=1-2", "--set=fabric.hosts=1024,2")
         coordinator = self.start_sweep(2)
-        command = ["prlimit", *limit_options, PROGRAM, "worker", f"--join={self.address}"]
+        command = ["prlimit", *limits, PROGRAM, "worker", f"--join={self.address}"]
+        workers = []
         for index in range(2):
             options = [f"--threads={thread_count}", f"--state-dir=state{index}"]
-            self.addCleanup(SprayProcess(command + options, self.directory, SECRET).kill_process)
+            workers.append(SprayProcess(command + options, self.directory, SECRET))
+            self.addCleanup(workers[-1].kill_process)
 
         coordinator.wait_for_log("(?s)(?=.*queued again)(?=.*run-2: fin)(?=.*run-3: fin)")
+        return workers
 
     def test_workers_that_all_run_out_of_memory_finish_the_other_runs(self) -> None:
         self.check_small_runs_finish(f"--data={150 << 20}")
@@ -319,7 +322,9 @@ class SlowSweepFailureTest(SweepTestCase):
         # The limit holds the stacks of five threads and a small run. A large run's model fits
         # beside them, so it is a thread for its further leaves that is refused, not an allocation.
         limits = (f"--stack={512 << 20}", f"--data={(5 * 512 + 448) << 20}")
-        self.check_small_runs_finish(*limits, thread_count=4)
+        workers = self.check_small_runs_finish(*limits, thread_count=4)
+
+        wait_until(lambda: any("cannot start thread" in worker.log for worker in workers))
 
     def test_a_scenario_that_a_worker_cannot_hold_counts_for_its_own_run(self) -> None:
         self.write_file("job.toml", '[fabric]\nhosts = 2\n[[traffic]]\npattern = "list"\n')
