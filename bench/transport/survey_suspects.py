@@ -4,7 +4,7 @@
 A confirmed row is right if it names a fault, partial if it names only a link or switch inside a
 faulty component, and otherwise healthy. A fault is listed if any row names it. One that loses
 packets counts only if it destroyed at least 5 data packets; every slow or delayed one counts.
-Seeds from 10^12 on have several pods.
+Seeds from 10^12 on have several pods. Those from 10^11 on, modulo 10^12, have many steps or faults.
 """
 
 import csv
@@ -135,7 +135,7 @@ def run_seed(program: str, seed: int) -> Outcome:
         scenario = tomllib.loads(Path(directory, "scenario.toml").read_text())
         rows = list(csv.DictReader(Path(directory, "suspects.csv").read_text().splitlines()))
     counts, errors = score_rows(scenario, summary["faults"], rows)
-    return Outcome(survey.Trial(seed, (get_family(seed),), text, len(errors)), counts, errors)
+    return Outcome(survey.Trial(seed, (get_family(seed)[0],), text, len(errors)), counts, errors)
 
 
 def format_recall(counts: Counter[str], scope: str) -> str:

@@ -11,6 +11,7 @@ Table = dict[str, Any]
 KINDS = ("down", "flap", "drop", "corrupt", "degrade", "delay")
 TARGETS = ("fabric-link",) * 4 + ("nic-link",) * 3 + ("spine", "leaf")
 FIRST_POD_SEED = 10**12
+FIRST_LARGE_SEED = 10**11  # Modulo FIRST_POD_SEED.
 # The NICs of a fabric and of one of its leaves.
 SHAPES = ((24, 8), (32, 8), (32, 8), (32, 16), (24, 4), (48, 8), (48, 16), (64, 16))
 
@@ -320,7 +321,51 @@ def draw_many_dead_links(scenario: Scenario) -> None:
     scenario.fault.append(scenario.draw_fault(target, ("down",), choose(range(8)), **keys))
 
 
-FAMILIES: Sequence[tuple[str, Callable[[Scenario], None]]] = (
+def draw_steps_with_incasts(scenario: Scenario) -> None:
+    """Many steps that end with an incast, and 0 to 3 faults that start in a later step."""
+    choose = scenario.generator.choice
+    scenario.add_even_traffic(60)
+    scenario.add_incast()
+    duration_us = scenario.estimate_duration_us(60)
+    scenario.traffic[-1].update(size=choose(("64KiB", "256KiB")), start=f"{choose((1, 3)) * duration_us}us")
+    scenario.fabric["control_buffer"] = choose(("128KiB", "128KiB", "8KiB"))
+    step_size = scenario.compute_size(60) * scenario.get_nic_count()
+    step_count = min(choose((5, 10, 20)) * 10**9 // step_size + 1, 300)
+    scenario.job.update(steps=step_count, step_period="10ms")
+    for _ in range(choose((0, 1, 2, 3))):
+        start_us = 10_000 * choose(range(step_count * 4 // 5)) + choose(range(duration_us // 2))
+        duration = choose(("forever", "forever", "100us"))
+        scenario.fault.append(scenario.draw_fault(choose(TARGETS), KINDS, start_us, duration=duration))
+
+
+def draw_dead_link_share(scenario: Scenario) -> None:
+    """0.5% to 8% of the links of 256 to 1,024 NICs are dead, sometimes beside a lossy plane."""
+    choose = scenario.generator.choice
+    nic_count, leaf_size = choose(((256, 16), (512, 32), (512, 64), (1024, 32), (1024, 128)))
+    fabric = scenario.fabric
+    fabric.update(hosts=nic_count // fabric["nics_per_host"], nics_per_leaf=leaf_size, spines=leaf_size)
+    scenario.transport["path_label"] = "source-route"
+    size = choose((2, 4)) * 2**30 // nic_count // 32
+    scenario.traffic.append(
+        {"pattern": "all-to-all", "size": size, "group_size": 32, "placement": "random", "jitter": "20us"}
+    )
+    count = int(choose((0.005, 0.02, 0.05, 0.08)) * nic_count * fabric["planes"])
+    target = choose(("fabric-link", "fabric-link", "fabric-link", "nic-link"))
+    if target == "nic-link":  # In one plane, so that each NIC keeps a port.
+        scenario.fault.append(scenario.draw_fault(target, ("down",), 0, plane=0, count=count // fabric["planes"]))
+    else:
+        scenario.fault.append(scenario.draw_fault(target, ("down",), 0, count=count))
+    if choose(range(4)) == 0:
+        scenario.fault.append(scenario.draw_fault("plane", ("drop",), 0, plane=1, probability=0.01))
+
+
+Family = tuple[str, Callable[[Scenario], None]]
+
+LARGE_FAMILIES: Sequence[Family] = (
+    *[("incast-steps", draw_steps_with_incasts)] * 3,
+    ("dead-share", draw_dead_link_share),
+)
+FAMILIES: Sequence[Family] = (
     *[("lasting", draw_lasting_faults)] * 4,
     ("sampled", draw_sampled_run),
     *[("brief", draw_brief_faults)] * 2,
@@ -351,13 +396,14 @@ def add_pods(scenario: Scenario) -> None:
             fault["pod"] = 0
 
 
-def get_family(seed: int) -> str:
-    return FAMILIES[seed % len(FAMILIES)][0]
+def get_family(seed: int) -> Family:
+    families = LARGE_FAMILIES if seed % FIRST_POD_SEED >= FIRST_LARGE_SEED else FAMILIES
+    return families[seed % len(families)]
 
 
 def draw_scenario(seed: int) -> str:
     scenario = Scenario(random.Random(seed))
-    FAMILIES[seed % len(FAMILIES)][1](scenario)
+    get_family(seed)[1](scenario)
     if seed >= FIRST_POD_SEED:
         add_pods(scenario)
     return scenario.format_text(seed)

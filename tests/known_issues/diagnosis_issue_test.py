@@ -3,6 +3,7 @@
 import unittest
 
 from diagnosis_test import DiagnosisTestCase
+from suspects_scale_test import SuspectsScaleTestCase
 
 
 class KnownIssueSuspectsTest(DiagnosisTestCase):
@@ -13,3 +14,24 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
             "pattern='ring', size='1MiB'",
             ["target='fabric-link', plane=3, leaf=1, spine=5, kind='degrade', rate='90Gbps'"],
         )
+
+
+class KnownIssueConfirmedSuspectsTest(SuspectsScaleTestCase):
+    @unittest.expectedFailure
+    def test_stopped_hosts_confirm_no_healthy_plane(self) -> None:
+        faulty, _, confirmed = self.run_scenario("""
+            fabric = {hosts=6, nics_per_host=4, nics_per_leaf=8}
+            transport = {timeout="2ms"}
+            traffic = [{pattern="all-to-all", size="100kB"}]
+            fault = [{target="host", kind="pause", count=4, at="5us", duration="200us"}]""")
+        self.assertLessEqual(confirmed, faulty)
+
+    @unittest.expectedFailure
+    def test_brief_outage_in_a_sampled_run_reads_as_down(self) -> None:
+        self.run_scenario("""
+            fabric = {hosts=8, nics_per_leaf=16}
+            job = {steps=40}
+            traffic = [{pattern="ring", size="2MB", placement="random"}]
+            fault = [{target="leaf", kind="down", count=3, at="3.00001s", duration="2us", silent=true}]""")
+        rows = [row for row in self.read_rows("last/suspects.csv") if row["status"] == "confirmed"]
+        self.assertEqual({row["symptom"] for row in rows}, {"down"})

@@ -38,6 +38,7 @@ void EventSample::add_routes(std::span<const RouteEvents> routes, std::uint64_t 
         stratum.routes, hash, {}, [&](const RouteEvents& entry) { return hash_route(entry); });
     if (route != stratum.routes.end() && hash_route(*route) == hash) {
       route->count += events.count;
+      route->congestion = std::max<std::uint32_t>(route->congestion, events.congestion) & 3U;
       route->first_time = std::min(route->first_time, events.first_time);
       route->excess_delay_ns += events.excess_delay_ns;
     } else if (stratum.routes.size() < max_route_count_) {

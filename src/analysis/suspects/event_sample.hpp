@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -18,7 +19,8 @@ struct RouteEvents {
   std::uint16_t spine;
   std::uint8_t plane;
   std::uint8_t core_code;  // See RouteLabelFormat.
-  std::uint32_t count;
+  std::uint32_t count : 30;
+  std::uint32_t congestion : 2;  // See append_step_evidence.
   Picoseconds first_time;
   std::int64_t excess_delay_ns;  // The sum over late packets.
 };
@@ -58,6 +60,13 @@ class EventSample {
   void limit_total_size();
   // Takes the same leaf's sample of the next step.
   void merge(const EventSample& other);
+
+  // Calls `visit(RouteEvents&)`, which must not change the route or its time.
+  void visit_routes(auto visit) {
+    for (auto& [key, stratum] : strata_) {
+      std::ranges::for_each(stratum.routes, visit);
+    }
+  }
 
   [[nodiscard]] std::uint32_t get_epoch_shift() const { return epoch_shift_; }
   // By epoch * kMaxPlaneCount + plane.

@@ -1,7 +1,7 @@
 #include "analysis/suspects/evidence.hpp"
 
 #include <algorithm>
-#include <bit>
+#include <utility>
 
 #include "base/hash.hpp"
 
@@ -63,13 +63,6 @@ void PacketLog::merge(const PacketLog& other) {
   limit_size();
 }
 
-int get_congestion_epoch_shift(const FabricConfig& fabric) {
-  const Picoseconds duration =
-      fabric.get_unloaded_round_trip() +
-      fabric.link_rate.compute_serialization_delay(fabric.port_buffer_size);
-  return static_cast<int>(std::bit_width(static_cast<std::uint64_t>(duration.count())));
-}
-
 void LeafEvidence::merge(const LeafEvidence& other) {
   data_log.merge(other.data_log);
   control_log.merge(other.control_log);
@@ -82,10 +75,54 @@ void LeafEvidence::merge(const LeafEvidence& other) {
   for (std::size_t index = 0; index < other.traffic.size(); ++index) {
     traffic[index].merge(other.traffic[index]);
   }
-  congested_epochs.resize(std::max(congested_epochs.size(), other.congested_epochs.size()));
-  for (std::size_t index = 0; index < other.congested_epochs.size(); ++index) {
-    congested_epochs[index] |= other.congested_epochs[index];
+}
+
+void append_step_evidence(const Scenario& scenario, const Topology& topology,
+                          Evidence step_evidence, Evidence& run_evidence) {
+  // Without trimming, marks precede an overflow only if a full queue holds this many marked
+  // packets.
+  constexpr double kMinMarkedPacketCount = 6.0;
+  const FabricConfig& fabric = scenario.fabric;
+  const double marked_packet_count = (1 - (fabric.ecn_min_share + fabric.ecn_max_share) / 2) *
+                                     fabric.port_buffer_size /
+                                     (scenario.transport.mtu + kHeaderSize);
+  const bool can_overflow_unmarked =
+      !fabric.trimming && marked_packet_count < kMinMarkedPacketCount;
+  const Picoseconds epoch{std::int64_t{1} << get_congestion_epoch_shift(fabric)};
+  std::vector<CongestionLog> logs(topology.get_leaf_count());
+  for (auto& [leaf, leaf_evidence] : step_evidence) {
+    logs[leaf] = std::exchange(leaf_evidence.congestion, {});
   }
+  const auto find_congestion = [&](const auto& packets, Picoseconds time) {
+    Congestion congestion = can_overflow_unmarked ? Congestion::kOverflow : Congestion::kNone;
+    const auto add_link = [&](std::uint32_t leaf, std::size_t link_index) {
+      congestion =
+          std::max(congestion, logs[leaf].find_congestion(static_cast<std::uint32_t>(link_index),
+                                                          time - 2 * epoch, time + epoch));
+    };
+    const std::uint32_t source_leaf = topology.get_location(packets.source).leaf;
+    const NicLocation& destination = topology.get_location(packets.destination);
+    add_link(destination.leaf, destination.index);
+    if (source_leaf != destination.leaf) {
+      for (const std::uint32_t leaf : {source_leaf, std::uint32_t{destination.leaf}}) {
+        add_link(leaf, topology.get_leaf_nics(leaf).size() +
+                           (packets.spine == kNoSpine ? 0 : packets.spine));
+      }
+    }
+    return static_cast<std::uint8_t>(congestion);
+  };
+  for (auto& [leaf, leaf_evidence] : step_evidence) {
+    for (PacketLog* log : {&leaf_evidence.data_log, &leaf_evidence.control_log}) {
+      for (Departure& departure : log->departures) {
+        departure.congestion = find_congestion(departure, departure.time);
+      }
+    }
+    leaf_evidence.events.at(static_cast<std::size_t>(EventKind::kLost))
+        .visit_routes([&](RouteEvents& events) {
+          events.congestion = find_congestion(events, events.first_time) & 3U;
+        });
+  }
+  run_evidence.merge(std::move(step_evidence));
 }
 
 }  // namespace spray::suspects

@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "analysis/metrics/keyed_table.hpp"
+#include "analysis/suspects/congestion_log.hpp"
 #include "analysis/suspects/event_sample.hpp"
+#include "base/topology.hpp"
 #include "scenario/scenario.hpp"
 #include "transport/packet.hpp"
 
@@ -29,7 +31,8 @@ struct Departure {
   std::uint32_t last_wire_size = 0;  // The other members of a data stripe have a full MTU.
   std::uint16_t spine = kNoSpine;
   std::uint16_t core_code = 0;  // See RouteLabelFormat.
-  std::uint32_t packet_class = 0;
+  std::uint16_t packet_class = 0;
+  std::uint16_t congestion = 0;  // See append_step_evidence.
   // By member, after `time`, in units of get_offset_unit.
   std::array<std::uint16_t, transport::kMaxStripeSize> time_offsets{};
 };
@@ -126,11 +129,6 @@ struct PortEvents {
   }
 };
 
-// Bit (time >> get_congestion_epoch_shift) % 64 is set if a packet on a link, in any plane, showed
-// a queue that can lose packets: it was trimmed or, without trimming, marked.
-using CongestedEpochs = std::uint64_t;
-int get_congestion_epoch_shift(const FabricConfig& fabric);
-
 // What the NICs of one leaf observed. Its links are those of its NICs, then its uplinks; with
 // entropy labels, one stands for all uplinks. The vectors are empty until they have a value.
 struct LeafEvidence {
@@ -139,8 +137,8 @@ struct LeafEvidence {
   Picoseconds end_time{0};  // No later arrival is in the logs.
   std::array<EventSample, kEventKindCount> events;
   metrics::HashedTable<PortKey, PortEvents> ports;
-  std::vector<LinkTraffic> traffic;               // By link, then plane.
-  std::vector<CongestedEpochs> congested_epochs;  // By link.
+  std::vector<LinkTraffic> traffic;  // By link, then plane.
+  CongestionLog congestion;          // Of one step. append_step_evidence consumes it.
 
   // Takes the evidence of the next step.
   void merge(const LeafEvidence& other);
@@ -150,11 +148,16 @@ struct LeafEvidence {
     for (EventSample& sample : events) {
       archive(sample);
     }
-    archive(data_log, control_log, end_time, ports, traffic, congested_epochs);
+    archive(data_log, control_log, end_time, ports, traffic, congestion);
   }
 };
 
 using Evidence = metrics::KeyedTable<std::uint32_t, LeafEvidence>;  // By leaf.
+
+// Adds the evidence of all leaves in the next step to that of the run. It first sets `congestion`
+// in each departure and reported loss to the worst Congestion on its route at its time.
+void append_step_evidence(const Scenario& scenario, const Topology& topology,
+                          Evidence step_evidence, Evidence& run_evidence);
 
 // The spines that a path label can tell apart.
 inline std::uint32_t count_named_spines(const Scenario& scenario) {

@@ -17,6 +17,9 @@ constexpr std::uint32_t kStratumRouteCount = 1 << 14;
 constexpr std::uint32_t kMinStratumRouteCount = 32;
 constexpr std::uint32_t kMaxStratumRouteCount = 512;
 constexpr std::uint32_t kFullStratumCount = 16;  // Of one leaf and kind, after a step.
+// These bound a step's CongestionLog. The first is shared by all leaves.
+constexpr std::uint32_t kCongestionEntryCount = 1 << 17;
+constexpr std::uint32_t kMinCongestionEntriesPerLink = 4;
 
 }  // namespace
 
@@ -35,8 +38,9 @@ double estimate_complete_log_size(const Scenario& scenario, const workload::Traf
 EvidenceCollector::EvidenceCollector(const metrics::LeafContext& context)
     : congestion_marks_(context.scenario->fabric.trimming ? transport::PacketMarks::kTrimmed
                                                           : transport::PacketMarks::kEcn),
-      congestion_epoch_shift_(get_congestion_epoch_shift(context.scenario->fabric)),
-      link_count_(context.get_nics().size() + std::max(count_named_spines(*context.scenario), 1U)),
+      link_count_(static_cast<std::uint32_t>(context.get_nics().size()) +
+                  std::max(count_named_spines(*context.scenario), 1U)),
+      congestion_detector_(context.scenario->fabric, link_count_),
       label_format_(count_named_spines(*context.scenario) == 0
                         ? RouteLabelFormat()
                         : RouteLabelFormat(context.scenario->fabric)),
@@ -68,6 +72,10 @@ LeafEvidence EvidenceCollector::make_empty_evidence() const {
                  kMaxStratumRouteCount);
   LeafEvidence evidence;
   evidence.events.fill(EventSample(epoch_shift, route_count, kFullStratumCount * route_count));
+  evidence.congestion =
+      CongestionLog(get_congestion_epoch_shift(context_.scenario->fabric),
+                    std::max(kCongestionEntryCount / context_.topology->get_leaf_count(),
+                             kMinCongestionEntriesPerLink * link_count_));
   return evidence;
 }
 
@@ -88,8 +96,10 @@ std::uint16_t EvidenceCollector::get_spine(NicId peer, std::uint16_t label) cons
                                                                                     : kNoSpine;
 }
 
-std::size_t EvidenceCollector::get_uplink_index(std::uint32_t label) const {
-  return std::min(context_.get_nics().size() + label_format_.get_spine(label), link_count_ - 1);
+std::uint32_t EvidenceCollector::get_uplink_index(std::uint32_t label) const {
+  return std::min(
+      static_cast<std::uint32_t>(context_.get_nics().size()) + label_format_.get_spine(label),
+      link_count_ - 1);
 }
 
 void EvidenceCollector::count_traffic(NicId nic, NicId peer, std::uint16_t label, PlaneMask planes,
@@ -152,7 +162,7 @@ void EvidenceCollector::apply_pending_counts() {
                                                     context_.scenario->transport.mtu),
       .spine = get_spine(header.destination, header.label),
       .core_code = get_core_code(header.label),
-      .packet_class = static_cast<std::uint32_t>(is_data ? PacketClass::kData : control_class)};
+      .packet_class = static_cast<std::uint16_t>(is_data ? PacketClass::kData : control_class)};
   visit_planes(header.plane_mask, [&](std::uint32_t plane) {
     departure.time = std::min(departure.time, end_times[plane]);
   });
@@ -185,14 +195,17 @@ void EvidenceCollector::apply_pending_counts() {
 // An ACK shows the queues of the sender's uplink, which its receiver does not count.
 [[gnu::noinline]] void EvidenceCollector::record_congestion(const transport::PacketHeader& header,
                                                             Picoseconds time) {
-  evidence_.congested_epochs.resize(link_count_);
-  const CongestedEpochs epoch = CongestedEpochs{1}
-                                << (time.count() >> congestion_epoch_shift_) % 64;
-  if (transport::is_data_class(header)) {
-    evidence_.congested_epochs[context_.topology->get_location(header.destination).index] |= epoch;
+  const bool is_data = transport::is_data_class(header);
+  const auto mark_count =
+      static_cast<std::uint32_t>(is_data ? 1 : std::popcount(get_echoed_marks(header)));
+  const auto count_marks = [&](std::uint32_t link_index) {
+    congestion_detector_.count_marks(link_index, mark_count, time, evidence_.congestion);
+  };
+  if (is_data) {
+    count_marks(context_.topology->get_location(header.destination).index);
   }
   if (!members_.contains(header.source)) {
-    evidence_.congested_epochs[get_uplink_index(header.label)] |= epoch;
+    count_marks(get_uplink_index(header.label));
   }
 }
 
@@ -206,8 +219,8 @@ void EvidenceCollector::record_observation(NicId nic,
       static_cast<std::size_t>(observation.kind == Kind::kLate ? EventKind::kLate : loss_kind));
   visit_planes(observation.planes, [&](std::uint32_t plane) {
     sample.add_events({nic, observation.peer, get_spine(observation.peer, observation.label),
-                       static_cast<std::uint8_t>(plane), get_core_code(observation.label), 1, time,
-                       observation.excess_delay_ns});
+                       static_cast<std::uint8_t>(plane), get_core_code(observation.label), 1, 0,
+                       time, observation.excess_delay_ns});
   });
 }
 
@@ -216,7 +229,7 @@ void EvidenceCollector::record_discarded_packet(const transport::PacketHeader& h
                                                 Picoseconds time) {
   evidence_.events.at(static_cast<std::size_t>(kind))
       .add_events({header.source, header.destination, get_spine(header.source, header.label),
-                   static_cast<std::uint8_t>(plane), get_core_code(header.label), 1, time, 0});
+                   static_cast<std::uint8_t>(plane), get_core_code(header.label), 1, 0, time, 0});
 }
 
 Evidence EvidenceCollector::end_step(Picoseconds end_time) {
@@ -224,6 +237,8 @@ Evidence EvidenceCollector::end_step(Picoseconds end_time) {
   Evidence evidence;
   LeafEvidence& result = evidence[context_.leaf] = std::exchange(evidence_, make_empty_evidence());
   result.end_time = end_time;
+  result.congestion.compact_entries();
+  congestion_detector_.clear_counts();
   std::ranges::for_each(result.events, &EventSample::limit_total_size);
   for (const auto log : {&LeafEvidence::data_log, &LeafEvidence::control_log}) {
     (evidence_.*log).threshold = (result.*log).threshold;

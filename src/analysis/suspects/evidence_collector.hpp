@@ -43,7 +43,7 @@ class EvidenceCollector {
     if (hash_stripe(header) < counting_threshold_) [[unlikely]] {
       record_sampled_arrival(header, member, time);
     }
-    if (is_data ? (member.marks & congestion_marks_) != 0 : echoes_congestion(header))
+    if (is_data ? (member.marks & congestion_marks_) != 0 : get_echoed_marks(header) != 0)
         [[unlikely]] {
       record_congestion(header, time);
     }
@@ -70,7 +70,8 @@ class EvidenceCollector {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(counting_threshold_, counting_period_, pending_counts_, evidence_);
+    archive(counting_threshold_, counting_period_, pending_counts_, congestion_detector_,
+            evidence_);
   }
 
  private:
@@ -94,10 +95,13 @@ class EvidenceCollector {
     const std::uint64_t product = (connection + header.sequence + header.words[0]) * kGoldenRatio;
     return (product ^ product >> 32) * kGoldenRatio >> 32;
   }
-  [[nodiscard]] bool echoes_congestion(const transport::PacketHeader& header) const {
-    return header.kind == transport::PacketKind::kAck &&
-           (congestion_marks_ == transport::PacketMarks::kEcn ? header.ack.marked
-                                                              : header.ack.trimmed) != 0;
+  [[nodiscard]] transport::MemberMask get_echoed_marks(
+      const transport::PacketHeader& header) const {
+    if (header.kind != transport::PacketKind::kAck) {
+      return 0;
+    }
+    return congestion_marks_ == transport::PacketMarks::kEcn ? header.ack.marked
+                                                             : header.ack.trimmed;
   }
 
   void record_sampled_departure(const transport::PacketHeader& header,
@@ -115,14 +119,14 @@ class EvidenceCollector {
     return static_cast<std::uint8_t>(label_format_.get_core_code(label));
   }
   // As in LeafEvidence.
-  [[nodiscard]] std::size_t get_uplink_index(std::uint32_t label) const;
+  [[nodiscard]] std::uint32_t get_uplink_index(std::uint32_t label) const;
   [[nodiscard]] LeafEvidence make_empty_evidence() const;
 
   std::uint64_t counting_threshold_ = 0;  // At least the logs' thresholds.
   std::uint8_t counting_period_ = 1;
   std::uint8_t congestion_marks_;
-  int congestion_epoch_shift_;
-  std::size_t link_count_;
+  std::uint32_t link_count_;
+  CongestionDetector congestion_detector_;
   RouteLabelFormat label_format_;
   metrics::LeafMembers members_;
   metrics::LeafContext context_;

@@ -59,6 +59,9 @@ bool is_possible(const ObservationTable& table, const Population& population) {
       signal < Signal::kReportedLost) {
     return false;
   }
+  if (signal == Signal::kPortDown && table.has_mostly_working_ports(component)) {
+    return false;
+  }
   // A sample that lacks the stripes of a queue lacks them in every plane.
   if (components.spans_planes(component) && signal == Signal::kLateData && table.is_sampled()) {
     return false;

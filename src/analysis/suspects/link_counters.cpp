@@ -1,23 +1,15 @@
 #include "analysis/suspects/link_counters.hpp"
 
 #include <algorithm>
-#include <bit>
 
 namespace spray::suspects {
-namespace {
-
-// Without trimming, marks precede an overflow only if a full queue holds this many marked packets.
-constexpr double kMinMarkedPacketCount = 6.0;
-
-}  // namespace
 
 LinkCounters::LinkCounters(const Scenario& scenario, const ComponentIndex& components,
                            const Evidence& evidence)
     : scenario_(scenario),
       components_(components),
       packet_counts_(components.get_id(components.get_site_count())),
-      marked_counts_(packet_counts_.size()),
-      congested_epochs_(components.get_site_count()) {
+      marked_counts_(packet_counts_.size()) {
   const std::uint32_t plane_count = scenario.fabric.plane_count;
   for (const auto& [leaf, leaf_evidence] : evidence) {
     for (std::size_t index = 0; index < leaf_evidence.traffic.size(); ++index) {
@@ -31,10 +23,6 @@ LinkCounters::LinkCounters(const Scenario& scenario, const ComponentIndex& compo
       };
       components.visit_containing_sites(components.get_link_site(leaf, index / plane_count),
                                         add_traffic);
-    }
-    for (std::size_t index = 0; index < leaf_evidence.congested_epochs.size(); ++index) {
-      congested_epochs_[components.get_link_site(leaf, index)] =
-          leaf_evidence.congested_epochs[index];
     }
     if (scenario.fabric.has_pods()) {
       add_core_traffic(leaf_evidence.data_log);
@@ -65,23 +53,6 @@ void LinkCounters::add_core_traffic(const PacketLog& log) {
       }
     }
   }
-}
-
-bool LinkCounters::is_congested(const Route& route, Picoseconds time) const {
-  const FabricConfig& fabric = scenario_.fabric;
-  const double marked_packet_count = (1 - (fabric.ecn_min_share + fabric.ecn_max_share) / 2) *
-                                     fabric.port_buffer_size /
-                                     (scenario_.transport.mtu + kHeaderSize);
-  if (!fabric.trimming && marked_packet_count < kMinMarkedPacketCount) {
-    return true;
-  }
-  // From two epochs before that of `time` to the one after it.
-  const auto epoch = static_cast<int>((time.count() >> get_congestion_epoch_shift(fabric)) % 64);
-  const CongestedEpochs epochs = std::rotl(CongestedEpochs{0xf}, epoch - 2);
-  const ComponentIndex::RouteLinks links = components_.list_links(route);
-  return std::ranges::any_of(std::span(links).subspan(1), [&](SiteId link) {
-    return link != ComponentIndex::kNoSite && (congested_epochs_[link] & epochs) != 0;
-  });
 }
 
 }  // namespace spray::suspects

@@ -16,8 +16,6 @@ class LinkCounters {
   // The data packets that were sent into the component, or that came out of it.
   [[nodiscard]] double get_packet_count(ComponentId id) const { return packet_counts_[id]; }
   [[nodiscard]] double get_marked_count(ComponentId id) const { return marked_counts_[id]; }
-  // Whether a queue on `route`, in any plane, can have lost packets shortly before `time`.
-  [[nodiscard]] bool is_congested(const Route& route, Picoseconds time) const;
 
  private:
   // No leaf counts the core links, so their traffic is estimated from the logs.
@@ -27,7 +25,6 @@ class LinkCounters {
   const ComponentIndex& components_;
   std::vector<double> packet_counts_;
   std::vector<float> marked_counts_;
-  std::vector<CongestedEpochs> congested_epochs_;  // By site.
 };
 
 }  // namespace spray::suspects

@@ -132,10 +132,9 @@ MatchedStripes match_receipts(const Evidence& evidence) {
 class PacketClassifier {
  public:
   PacketClassifier(const Scenario& scenario, const ComponentIndex& components,
-                   const LinkCounters& counters, const Evidence& evidence)
+                   const Evidence& evidence)
       : scenario_(scenario),
         components_(components),
-        counters_(counters),
         hardware_(scenario.hardware, scenario.seed),
         stripes_(match_receipts(evidence)),
         packet_time_(get_serialization_time(scenario.fabric.get_min_rate(),
@@ -261,6 +260,7 @@ class PacketClassifier {
     const Arrival& arrival = get_arrival(index, plane);
     const bool is_data = packet.packet_class == PacketClass::kData;
     const bool is_corrupt = (arrival.marks & transport::PacketMarks::kCorruptPayload) != 0;
+    const auto congestion = static_cast<Congestion>(stripes_.departures[index]->congestion);
     const Picoseconds passage_time{static_cast<std::int64_t>(
         packet.entry_times.back() + timing_error_ +
         (packet.excess_delay < 0 ? packet.max_wait : packet.excess_delay))};
@@ -268,7 +268,7 @@ class PacketClassifier {
       events_[signal].push_back(
           {index,
            {stripe.route, static_cast<std::uint8_t>(plane), signal, is_data, is_corrupt,
-            /*is_doubtful=*/false, stripe.time, observation_time,
+            /*is_doubtful=*/false, congestion, stripe.time, observation_time,
             static_cast<float>(is_data ? log_.periods.data : log_.periods.control),
             static_cast<float>(packet.excess_delay / 1000), passage_time - stripe.time,
             stripes_.departures[index]->core_code}});
@@ -288,7 +288,7 @@ class PacketClassifier {
           log_.periods.data > 1 && kMinLoggedHeaderCount * kHeaderSize * log_.periods.data >
                                        scenario_.fabric.control_buffer_size;
       if (packet.may_overflow || (is_sparse && packet.packet_class != PacketClass::kControl &&
-                                  counters_.is_congested(stripe.route, stripe.time))) {
+                                  congestion == Congestion::kOverflow)) {
         ++log_.excused_counts[Signal::kLost];
       } else if (deadline + scenario_.fabric.get_unloaded_round_trip() < end_time_) {
         add_event(Signal::kLost, deadline);
@@ -332,7 +332,6 @@ class PacketClassifier {
 
   const Scenario& scenario_;
   const ComponentIndex& components_;
-  const LinkCounters& counters_;
   fabric::HardwareDelays hardware_;
   MatchedStripes stripes_;
   double packet_time_;
@@ -351,8 +350,8 @@ class PacketClassifier {
 }  // namespace
 
 JoinedLog join_logs(const Scenario& scenario, const ComponentIndex& components,
-                    const LinkCounters& counters, const Evidence& evidence) {
-  return PacketClassifier(scenario, components, counters, evidence).classify_packets();
+                    const Evidence& evidence) {
+  return PacketClassifier(scenario, components, evidence).classify_packets();
 }
 
 }  // namespace spray::suspects

@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "analysis/suspects/link_counters.hpp"
 #include "analysis/suspects/observation.hpp"
 #include "analysis/suspects/queue_bounds.hpp"
 
@@ -18,6 +17,6 @@ struct JoinedLog {
 // Joins the senders' logs with the receivers', and compares each packet's fate with what the queues
 // on its route explain. Uses the nominal rate and the cables' lengths.
 JoinedLog join_logs(const Scenario& scenario, const ComponentIndex& components,
-                    const LinkCounters& counters, const Evidence& evidence);
+                    const Evidence& evidence);
 
 }  // namespace spray::suspects

@@ -95,6 +95,9 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
       finding.influences.push_back({&hypothesis, cause == Cause::kFault, duration,
                                     bound_survivals(scenario, table, hypothesis, cause)});
       if (cause == Cause::kFault) {
+        finding.is_dead_link |= components.is_link_component(component) &&
+                                !is_pooled(components.get_component(component)) &&
+                                count_outages(scenario, table, hypothesis) != 0;
         finding.weight +=
             static_cast<double>(hypothesis.events.size()) *
             (is_port_signal(signal)                              ? kPortWeight
@@ -205,12 +208,22 @@ bool ModelErrors::is_behind_other_faults(ComponentId component,
 double ModelErrors::bound_survival(ComponentId component, EventId id) const {
   const Event& event = table_.get_events()[id];
   const double weight = findings_.at(component).weight;
+  const ComponentIndex& components = table_.get_components();
+  const SiteId site = components.get_site(component);
+  const bool is_wide = !components.is_link(site) && !components.is_host(site);
   double survival = 1.0;
   const auto apply_influences = [&](ComponentId other, SideMask sides) {
     const auto entry = findings_.find(other);
+    if (entry == findings_.end()) {
+      return;
+    }
+    // Probes and late reports of a dead link come when little else is sent. Those of many links
+    // would otherwise add up to an outage of a component that contains them.
+    if (is_wide && entry->second.is_dead_link && !is_port_signal(event.signal)) {
+      survival = kMinSurvival;
+    }
     // Of two with one weight, the wider has the lower id.
-    if (entry == findings_.end() ||
-        std::pair{entry->second.weight, component} <= std::pair{weight, other}) {
+    if (std::pair{entry->second.weight, component} <= std::pair{weight, other}) {
       return;
     }
     for (const auto& [hypothesis, is_fault, duration, survivals] : entry->second.influences) {
@@ -231,7 +244,6 @@ double ModelErrors::bound_survival(ComponentId component, EventId id) const {
     }
   };
   // ACKs return on any plane, so a fault in one plane makes a sender report losses in all of them.
-  const ComponentIndex& components = table_.get_components();
   const bool is_any_plane =
       event.signal == Signal::kReportedLost && components.spans_planes(component);
   for (std::uint32_t plane = 0; plane < plane_count_; ++plane) {

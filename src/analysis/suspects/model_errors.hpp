@@ -16,7 +16,7 @@ class ModelErrors {
   ModelErrors(const Scenario& scenario, const ObservationTable& table, const Model& model);
 
   // The least probability that no fault that is better established than `component` causes the
-  // event.
+  // event. A link's outage is better established than any switch's or plane's fault.
   [[nodiscard]] double bound_survival(ComponentId component, EventId id) const;
 
   // Whether nearly all `events` cross a set of links among which entropy labels select, and that
@@ -39,7 +39,8 @@ class ModelErrors {
     BySignal<double> survivals;
   };
   struct Finding {
-    double weight = 0.0;  // Its events, or more if it is certain for other reasons.
+    double weight = 0.0;        // Its events, or more if it is certain for other reasons.
+    bool is_dead_link = false;  // A link that had an outage.
     std::vector<Influence> influences;
   };
 

@@ -44,8 +44,9 @@ struct Event {
   bool is_data = true;
   bool is_corrupt = false;
   bool is_doubtful =
-      false;            // A report of lateness, or of a loss while most such packets did arrive.
-  Picoseconds time{0};  // For a logged packet, that of its stripe's departure.
+      false;  // A report of lateness, or of a loss while most such packets did arrive.
+  Congestion congestion = Congestion::kNone;  // On its route at its time.
+  Picoseconds time{0};              // For a logged packet, that of its stripe's departure.
   Picoseconds observation_time{0};  // When an endpoint could know of it.
   float count = 1.0F;               // The packets or port events that it stands for.
   float excess_delay_ns = 0.0F;

@@ -64,7 +64,7 @@ ObservationTable::ObservationTable(const Scenario& scenario, const Topology& top
     : scenario_(scenario),
       components_(scenario, topology),
       counters_(scenario, components_, evidence),
-      log_(join_logs(scenario, components_, counters_, evidence)) {
+      log_(join_logs(scenario, components_, evidence)) {
   add_port_events(evidence);
   if (log_.periods.data > 1) {
     std::ranges::copy(list_reported_events(components_, evidence, thread_count),
@@ -118,6 +118,7 @@ void ObservationTable::add_port_events(const Evidence& evidence) {
       });
     }
   }
+  count_down_ports(signalling_ports.at(get_port_index(Signal::kPortDown)));
   // Only a port that never had a signal surely shows its absence.
   for (const Signal signal : {Signal::kPortDown, Signal::kPortSlow}) {
     const auto& ports = signalling_ports.at(get_port_index(signal));
@@ -127,6 +128,33 @@ void ObservationTable::add_port_events(const Evidence& evidence) {
       }
     }
   }
+}
+
+void ObservationTable::count_down_ports(const std::unordered_map<NicId, PlaneMask>& down_ports) {
+  const FabricConfig& fabric = scenario_.fabric;
+  for (NicId nic = 0; !down_ports.empty() && nic < fabric.get_nic_count(); ++nic) {
+    const auto entry = down_ports.find(nic);
+    const PlaneMask down_planes = entry == down_ports.end() ? 0 : entry->second;
+    const SiteId link = components_.get_nic_site(nic);
+    for (std::uint32_t plane = 0; plane < fabric.plane_count; ++plane) {
+      const bool is_down = (down_planes >> plane & 1) != 0;
+      const bool is_used =
+          fabric.nic_ports == NicPorts::kAllPlanes
+              ? down_planes != 0 || counters_.get_packet_count(components_.get_id(link)) != 0
+              : is_down || counters_.get_packet_count(components_.get_id(link, plane)) != 0;
+      components_.visit_containing_sites(link, [&](SiteId site, double /*share*/) {
+        if (is_used && (down_planes != 0 || !components_.is_endpoint(site))) {
+          down_port_excesses_[components_.get_id(site)] += is_down ? 1 : -1;
+          down_port_excesses_[components_.get_id(site, plane)] += is_down ? 1 : -1;
+        }
+      });
+    }
+  }
+}
+
+bool ObservationTable::has_mostly_working_ports(ComponentId id) const {
+  const auto entry = down_port_excesses_.find(id);
+  return entry != down_port_excesses_.end() && entry->second < 0;
 }
 
 void ObservationTable::set_windows() {

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "analysis/suspects/link_counters.hpp"
 #include "analysis/suspects/log_join.hpp"
 
 namespace spray::suspects {
@@ -92,6 +93,10 @@ class ObservationTable {
   // The same for all of the component's packets before `time`.
   [[nodiscard]] double estimate_count_before(ComponentId id, Picoseconds time) const;
 
+  // Whether most of the component's ports that are in use signalled no outage. All would have
+  // signalled its own, even at a time without traffic.
+  [[nodiscard]] bool has_mostly_working_ports(ComponentId id) const;
+
   // On routes through the component, if the logs are a sample.
   [[nodiscard]] double count_duplicates(ComponentId id) const;
 
@@ -119,6 +124,8 @@ class ObservationTable {
   class PacketCounter;
 
   void add_port_events(const Evidence& evidence);
+  // `down_ports` has the planes with a kPortDown event, by NIC.
+  void count_down_ports(const std::unordered_map<NicId, PlaneMask>& down_ports);
   void set_windows();
   void set_exposures(Signal signal);
   // `counter` has passed all stripes.
@@ -142,6 +149,8 @@ class ObservationTable {
   // By component, for the signal kPortDown and then kPortSlow: the traffic of the ports that had
   // it.
   std::array<std::unordered_map<ComponentId, double>, 2> signalling_traffic_;
+  // By component: its ports with a kPortDown event, less the others of its NICs that are in use.
+  std::unordered_map<ComponentId, std::int64_t> down_port_excesses_;
   std::unordered_map<ComponentId, double> duplicate_counts_;
 };
 

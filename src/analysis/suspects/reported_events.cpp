@@ -1,7 +1,9 @@
 #include "analysis/suspects/reported_events.hpp"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
+#include <tuple>
 
 #include "base/hash.hpp"
 #include "base/parallel.hpp"
@@ -9,7 +11,8 @@
 namespace spray::suspects {
 namespace {
 
-// Of one signal: all at one switch, and the doubtful ones in one plane.
+// Of one signal: all at one switch, for each of its outlying links, and the doubtful ones in one
+// plane.
 constexpr double kMaxEpochEventCount = 32.0;
 // And in the whole run: all on one link, and the doubtful ones in one plane.
 constexpr double kMaxLinkEventCount = 32.0;
@@ -17,6 +20,9 @@ constexpr double kMaxDoubtfulEventCount = 2048.0;
 // The limit for a link weakens it against its switch, so it applies only beyond this.
 constexpr std::size_t kMaxUnlimitedRouteCount = 1 << 15;
 constexpr double kMinFalseLossShare = 0.5;
+// An outlying link has this many routes with events, and this multiple of its switch's median.
+constexpr std::uint32_t kMinOutlierRouteCount = 8;
+constexpr std::uint32_t kMinOutlierRatio = 4;
 
 // Calls `visit(events, count)`, where `count` includes the events on the routes outside the sample.
 void visit_sampled_routes(const Evidence& evidence, EventKind kind, auto visit) {
@@ -45,6 +51,33 @@ std::uint32_t find_epoch_shift(const Evidence& evidence) {
   return epoch_shift;
 }
 
+// By switch, its links that have far more events than its others of their tier. Each can have a
+// fault of its own. `route_counts` has the routes with events, by link.
+std::unordered_map<ComponentId, std::uint32_t> count_outlying_links(
+    const ComponentIndex& components,
+    const std::unordered_map<ComponentId, std::uint32_t>& route_counts) {
+  std::map<std::tuple<ComponentId, bool, bool>, std::vector<std::uint32_t>> tiers;
+  for (const auto& [link, route_count] : route_counts) {
+    const SiteId site = components.get_site(link);
+    for (const ComponentId parent : components.list_parents(link)) {
+      if (!components.spans_planes(parent) &&
+          components.get_depth(components.get_site(parent)) == 1) {
+        tiers[{parent, components.is_endpoint(site), components.is_core_link(site)}].push_back(
+            route_count);
+      }
+    }
+  }
+  std::unordered_map<ComponentId, std::uint32_t> outlier_counts;
+  for (auto& [tier, counts] : tiers) {
+    std::ranges::sort(counts);
+    const std::uint32_t min_count =
+        std::max(kMinOutlierRouteCount, kMinOutlierRatio * counts[counts.size() / 2]);
+    outlier_counts[std::get<ComponentId>(tier)] +=
+        static_cast<std::uint32_t>(counts.end() - std::ranges::lower_bound(counts, min_count));
+  }
+  return outlier_counts;
+}
+
 class EventLister {
  public:
   EventLister(const ComponentIndex& components, const Evidence& evidence)
@@ -66,7 +99,20 @@ class EventLister {
 
   void append_events(EventKind kind, Signal signal, std::vector<Event>& events) const {
     std::size_t route_count = 0;
-    visit_routes(kind, [&](const RouteEvents& /*route*/, double /*count*/) { ++route_count; });
+    std::unordered_map<ComponentId, std::uint32_t> link_route_counts;
+    visit_routes(kind, [&](const RouteEvents& route, double /*count*/) {
+      ++route_count;
+      if (is_in_doubt(kind, route)) {
+        return;
+      }
+      for (const SiteId link :
+           components_.list_links({route.source, route.destination, route.spine})) {
+        if (link != ComponentIndex::kNoSite) {
+          ++link_route_counts[components_.get_id(link, route.plane)];
+        }
+      }
+    });
+    auto outlier_counts = count_outlying_links(components_, link_route_counts);
     const bool limits_links = route_count > kMaxUnlimitedRouteCount;
     // The events, over their limit: by component and epoch, and by component.
     std::unordered_map<std::uint64_t, double> epoch_loads;
@@ -80,7 +126,8 @@ class EventLister {
             if (depth == 0 ? is_doubtful : depth == 1 && !components_.is_host(site)) {
               visit(epoch_loads[hash_values(site, route.plane,
                                             route.first_time.count() >> epoch_shift_)],
-                    kMaxEpochEventCount);
+                    kMaxEpochEventCount *
+                        std::max(outlier_counts[components_.get_id(site, route.plane)], 1U));
             }
             if (depth == ComponentIndex::kLinkDepth && limits_links) {
               visit(loads[components_.get_id(site, route.plane)], kMaxLinkEventCount);
@@ -102,6 +149,7 @@ class EventLister {
                           .signal = signal,
                           .is_corrupt = kind == EventKind::kCorrupt,
                           .is_doubtful = is_in_doubt(kind, route),
+                          .congestion = static_cast<Congestion>(route.congestion),
                           .time = route.first_time,
                           .observation_time = route.first_time,
                           .count = static_cast<float>(count * period),

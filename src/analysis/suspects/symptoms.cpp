@@ -19,6 +19,7 @@ constexpr int kBurstRoundTripCount = 3;
 // planes. With less than these shares of their traffic, congestion is doubtful, and is refuted.
 constexpr double kMaxDoubtfulLoad = 0.75;
 constexpr double kMaxRefutingLoad = 0.35;
+constexpr double kMinExcessLoad = 1.05;
 constexpr std::size_t kMinRefutingEventCount = 8;
 constexpr std::size_t kMaxLossesPerLateEvent = 16;
 constexpr double kMinQueueDelayRatio = 1.4;  // Of the 90th percentile to the 10th.
@@ -34,6 +35,15 @@ double sum_counts(const ObservationTable& table, std::span<const EventId> events
     count += table.get_events()[id].count;
   }
   return count;
+}
+
+// Whether spraying loads the component like its site in the other planes. Congestion then shows in
+// all of them.
+bool has_counterparts(const Scenario& scenario, const ComponentIndex& components, ComponentId id) {
+  return !components.spans_planes(id) && scenario.fabric.plane_count > 1 &&
+         scenario.fabric.nic_ports != NicPorts::kOnePlane &&
+         scenario.transport.path_selection != transport::PathSelection::kSinglePath &&
+         scenario.transport.path_selection != transport::PathSelection::kEcmp;
 }
 
 // The component's share of its plane's traffic, over that of its site in the other planes.
@@ -53,7 +63,8 @@ double compute_relative_load(const ObservationTable& table, ComponentId id, std:
 
 // Whether reported losses are real, and no queue lost them. A late packet or a lost ACK makes a
 // sender report a loss too, and then causes a duplicate on any route of its connection.
-bool has_unexplained_losses(const ObservationTable& table, const Hypothesis& hypothesis) {
+bool has_unexplained_losses(const Scenario& scenario, const ObservationTable& table,
+                            const Hypothesis& hypothesis) {
   const ComponentIndex& components = table.get_components();
   const ComponentId id = hypothesis.population.component;
   const bool is_switch_set = components.is_switch_set(id);
@@ -62,10 +73,16 @@ bool has_unexplained_losses(const ObservationTable& table, const Hypothesis& hyp
   }
   const double false_count =
       table.count_duplicates(is_switch_set ? components.get_id(ComponentIndex::kFabricSite) : id);
+  // Trimming causes a few false reports, but in one plane alone only if that has an excess load.
+  const bool can_queue_alone =
+      !has_counterparts(scenario, components, id) ||
+      compute_relative_load(table, id, table.get_events()[hypothesis.events.front()].plane,
+                            scenario.fabric.plane_count) >= kMinExcessLoad;
+  const Congestion min_congestion = can_queue_alone ? Congestion::kTrimming : Congestion::kOverflow;
   double doubtful_count = 0.0;
   for (const EventId event_id : hypothesis.events) {
     const Event& event = table.get_events()[event_id];
-    if (event.is_doubtful || table.get_counters().is_congested(event.route, event.time)) {
+    if (event.is_doubtful || event.congestion >= min_congestion) {
       doubtful_count += event.count;
     }
   }
@@ -91,8 +108,7 @@ bool is_within_bound_error(const FabricConfig& fabric, const ObservationTable& t
                                       !table.get_events()[id].is_corrupt;
                              }) &&
          std::ranges::any_of(hypothesis.events, [&](EventId id) {
-           return table.get_counters().is_congested(table.get_events()[id].route,
-                                                    table.get_events()[id].time);
+           return table.get_events()[id].congestion != Congestion::kNone;
          });
 }
 
@@ -111,6 +127,23 @@ std::size_t count_logged_outages(const Scenario& scenario, const Hypothesis& hyp
   return outage_count;
 }
 
+// The mean round trip of the events' routes, over the longest. Senders inside a pod leave a dead
+// component sooner than those between pods.
+double compute_round_trip_share(const FabricConfig& fabric, const ObservationTable& table,
+                                std::span<const EventId> events) {
+  if (!fabric.has_pods()) {
+    return 1.0;
+  }
+  std::chrono::duration<double> sum{0};
+  for (const EventId id : events) {
+    const Route& route = table.get_events()[id].route;
+    sum += fabric.get_unloaded_round_trip(std::max(
+        table.get_components().get_topology().get_distance(route.source, route.destination),
+        Distance::kPod));
+  }
+  return sum / fabric.get_unloaded_round_trip() / static_cast<double>(events.size());
+}
+
 std::size_t count_reported_outages(const Scenario& scenario, const ObservationTable& table,
                                    const Hypothesis& hypothesis) {
   const std::span<const Event> events = table.get_events();
@@ -123,7 +156,9 @@ std::size_t count_reported_outages(const Scenario& scenario, const ObservationTa
       ++end;
     }
     const std::span burst = std::span(ids).subspan(first, end - first);
-    const double nominal_count = table.estimate_nominal_count(hypothesis.population, burst.front());
+    const double nominal_count =
+        table.estimate_nominal_count(hypothesis.population, burst.front()) *
+        compute_round_trip_share(scenario.fabric, table, burst);
     if (burst.size() >= kMinOutageEventCount &&
         sum_counts(table, burst) >= kMinReportedOutageShare * nominal_count) {
       outage_count += events[burst.front()].time > outage_end ? 1 : 0;
@@ -261,15 +296,11 @@ Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
     return Cause::kUndecided;
   }
   if (signal < Signal::kReportedLost ||
-      (signal == Signal::kReportedLost && has_unexplained_losses(table, hypothesis))) {
+      (signal == Signal::kReportedLost && has_unexplained_losses(scenario, table, hypothesis))) {
     return Cause::kFault;
   }
-  // Spraying loads the planes alike, so congestion shows in all of them. Without it, nothing
-  // refutes congestion.
-  if (table.get_components().spans_planes(id) || scenario.fabric.plane_count == 1 ||
-      scenario.fabric.nic_ports == NicPorts::kOnePlane ||
-      scenario.transport.path_selection == transport::PathSelection::kSinglePath ||
-      scenario.transport.path_selection == transport::PathSelection::kEcmp) {
+  // Nothing else refutes congestion.
+  if (!has_counterparts(scenario, table.get_components(), id)) {
     return Cause::kCongestion;
   }
   const double load = compute_relative_load(

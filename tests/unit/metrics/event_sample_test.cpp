@@ -14,7 +14,7 @@ constexpr std::uint16_t kEpochShift = 10;
 constexpr std::uint32_t kRouteCount = 32;
 
 RouteEvents make_loss(NicId destination, std::int64_t epoch, std::uint8_t plane = 0) {
-  return {0, destination, 0, plane, 0, 1, Picoseconds{epoch << kEpochShift}, 0};
+  return {0, destination, 0, plane, 0, 1, 0, Picoseconds{epoch << kEpochShift}, 0};
 }
 
 TEST(EventSampleTest, IsBoundedAndIndependentOfHowEventsAreDivided) {

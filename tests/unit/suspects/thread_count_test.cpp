@@ -21,13 +21,15 @@ fault = [
 
 TEST(SuspectsTest, TheResultDoesNotDependOnTheThreadCount) {
   const engine::Model model(parse_scenario(kScenario));
-  Evidence evidence;
+  Evidence step_evidence;
   engine::run_simulation(model, {.thread_count = 1,
                                  .handle_result =
                                      [&](metrics::ResultChunk chunk) {
-                                       evidence.merge(std::move(chunk.totals.evidence));
+                                       step_evidence.merge(std::move(chunk.totals.evidence));
                                      },
                                  .handle_progress = {}});
+  Evidence evidence;
+  append_step_evidence(model.scenario, model.topology, std::move(step_evidence), evidence);
 
   const std::vector<Suspect> expected = find_suspects(model.scenario, model.topology, evidence, 1);
   EXPECT_EQ(std::ranges::count(expected, true, &Suspect::is_confirmed), 9);

@@ -1,0 +1,49 @@
+"""suspects.csv in runs with many steps or many faults."""
+
+import tomllib
+
+from cli_testing import CliTestCase
+from suspects_test import format_component
+
+
+class SuspectsScaleTestCase(CliTestCase):
+    def run_scenario(self, text: str) -> tuple[set[str], set[str], set[str]]:
+        """Returns the faulty, the listed and the confirmed components."""
+        self.write_file("job.toml", text)
+        self.compute_digest("job.toml", "--set=output.writes=false")
+        faults = tomllib.loads(self.read_file("last/scenario.toml"))["fault"]
+        rows = self.read_rows("last/suspects.csv")
+        return (
+            {format_component(fault) for fault in faults},
+            {format_component(row) for row in rows},
+            {format_component(row) for row in rows if row["status"] == "confirmed"},
+        )
+
+
+class SuspectsScaleTest(SuspectsScaleTestCase):
+    def test_incast_in_each_step_hides_no_gray_link(self) -> None:
+        faulty, _, confirmed = self.run_scenario("""
+            fabric = {hosts=8, nics_per_leaf=16, port_buffer="32KiB"}
+            job = {steps=200}
+            traffic = [{pattern="all-to-all", size="32KiB"},
+                       {pattern="incast", senders=56, size="128KiB", start="100us"}]
+            fault = [{target="fabric-link", kind="drop", probability=0.02, count=16, at="52s", silent=true}]""")
+        self.assertLessEqual(confirmed, faulty)
+        self.assertGreaterEqual(len(confirmed), len(faulty) / 2)
+
+    def test_many_dead_links_name_no_plane(self) -> None:
+        faulty, listed, _ = self.run_scenario("""
+            fabric = {hosts=64, nics_per_leaf=32, planes=4}
+            hardware = {preset="typical"}
+            traffic = [{pattern="all-to-all", size="96KiB", group_size=64, placement="random", jitter="20us"}]
+            fault = [{target="fabric-link", kind="down", count=140}]""")
+        self.assertEqual({component for component in listed if component.startswith("plane")}, set())
+        self.assertGreaterEqual(len(listed & faulty), 0.95 * len(faulty))
+
+    def test_signalled_outage_of_one_port_is_not_that_of_its_nic(self) -> None:
+        faulty, listed, confirmed = self.run_scenario("""
+            fabric = {hosts=4096, nics_per_leaf=256}
+            traffic = [{pattern="ring", size="64KiB", jitter="20us"}]
+            fault = [{target="nic-link", kind="down", count=400}]""")
+        self.assertEqual(listed, faulty)
+        self.assertEqual(confirmed, faulty)
