@@ -52,3 +52,7 @@ Counts are runs that miss the promise. Unless a row says otherwise, its seeds we
 | A pairwise exchange beside one failure: 14 of 24 random ones have a receiver below 85% in some window, against 15 | A receiver answers its rounds in order, so it idles for the whole lag of a late member. On typical hardware, healthy exchanges have such windows too | The [three](bugs/pairwise-timeout-beside-slow-member.md) [fixes](bugs/pairwise-new-connections-on-dead-leaf.md) [of](bugs/pairwise-slot-packets-on-dead-spine.md) the total goodput. Passing over a late round was [slower](pairwise-exchange.md) |
 | A broadcast beside a plane that fails silently before its chain has started: 2.2 times the ideal time | Each NIC finds the plane by its own first losses, and the next one waits for that | Nothing. A probe is slower than the first chunk, so a NIC would have to retire a port only because its sender omits it |
 | A dead core loses about 230 packets in every step | No scan covers the cores, and a core's entry expires between steps | Nothing. A scan by each NIC takes planes x spines x cores probes for each pod, so the cores need arbiters, and a directory like the links' |
+
+Of 60 new rings and all-to-alls on 64 or 128 NICs of the default fabric, each beside one failure and with a control, 12 are not `held`, against 13 in 0.4.0. No write fails.
+Of nine that were examined, six have a window. The other three are equal all-to-alls, whose receiver with a dead link falls below 85% in its last 50 us.
+The main job with 512 hosts takes 6,322 us, as in 0.4.0.
