@@ -33,6 +33,8 @@ A first draft gave the workers a record before it named voters. A successor that
 
 A disk that owed an answer for one timeout at first lost its vote. On an overloaded machine that shrank the voters just before the coordinator and another worker were lost, and the run stalled. The limit is now ten.
 
+The campaign also found a worker that stayed with a standby coordinator for ever: the standby had an empty directory, knew no run, and so ignored the notices of the live coordinator's workers. It now yields to any of its directory name.
+
 ## What no protocol can decide
 
 **A takeover from a first start.** Take two histories. In one, nothing has run. In the other, a run confirmed a fault, and then the coordinator's disk and every worker's were lost.
@@ -45,6 +47,11 @@ The same user, with the same new workers and an intact directory, should not far
 **A snapshot of a disk from a restart.** Of three voters, A and B store a fault. A returns from a snapshot, and B is lost with the coordinator. A and C then look exactly like a majority of a run without the fault, which must continue.
 The model's fourth defect is this history. It needs C to miss the fault, which a confirmation waits one `--worker-timeout` to prevent.
 
+**A moved worker from a late one.** A run starts with `--resume` in an empty directory. A worker then joins with the record of an earlier, unfinished run of the same scenario and directory name, from another `--join`.
+Either that run was lost, and this worker was restarted with the new address; or it is alive, and the worker was moved. The run takes the faults, because a confirmed fault cannot be recomputed, and logs that.
+
+**The loss of the only remote worker from that of the coordinator.** With `--workers` and one remote worker, each side of a partition sees one of those. Only one side may finish, and it is the worker's, unless the user passes `--single-coordinator`.
+
 ## Costs
 
 | Case | 0.4.0 | Now |
@@ -53,6 +60,7 @@ The model's fourth defect is this history. It needs C to miss the fault, which a
 | The coordinator and exactly half of the workers are lost | Continued | Needs a lower `--expect-workers` |
 | A resume on mostly other workers, with the same `--expect-workers` | Continued | Needs `--single-coordinator`, which the Slurm and Kubernetes files pass |
 | A run that had an injection, a resume or a lost worker | Usually left no file | Leaves a record of some hundred bytes on each worker. Without faults it expires in 30 days |
+| A worker is lost, and before it returns, the coordinator and one of the other two | Continued after its return | Needs a lower `--expect-workers`: it had been replaced. A delay would instead fail on two losses in quick succession |
 | A checkpoint | | One more synced file in the output directory |
 
 One case improves: after the loss of half of the workers, or of more one by one, `spray inject` works.

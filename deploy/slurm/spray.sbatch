@@ -16,7 +16,20 @@ set -u
 port=${SPRAY_PORT:-7000}
 SPRAY_COORDINATOR_ADDRESS=$(hostname):$port
 SPRAY_STATE_DIR=${SPRAY_STATE_DIR:-/var/tmp/spray-$UID}
-export SPRAY_COORDINATOR_ADDRESS SPRAY_STATE_DIR
+
+# The workers' state belongs to the first job in the output directory. A later job continues from
+# it, and one in a new directory cannot inherit its injected faults.
+output_directory='' previous_argument=''
+for argument; do
+  [[ $previous_argument == --output ]] && output_directory=$argument
+  [[ $argument == --output=* ]] && output_directory=${argument#*=}
+  previous_argument=$argument
+done
+mkdir -p -- "${output_directory:?pass --output DIR}" || exit 2
+job_file=$output_directory/.slurm-job
+[[ -s $job_file ]] || echo "$SLURM_JOB_ID" >"$job_file"
+SPRAY_FIRST_JOB_ID=$(tr -cd 0-9 <"$job_file")
+export SPRAY_COORDINATOR_ADDRESS SPRAY_STATE_DIR SPRAY_FIRST_JOB_ID
 
 # Repeats a command that fails with status 3 or is killed, up to 20 times.
 run_with_restarts() {
@@ -31,13 +44,13 @@ run_with_restarts() {
 }
 
 # With a topology plugin, SLURM_TOPOLOGY_ADDR is the node's switches and then its name.
-# A requeue keeps the job's id, so only the same job finds the workers' records.
 # shellcheck disable=SC2317  # srun calls it.
 run_worker() {
   local zone=
+  find "$SPRAY_STATE_DIR" -name '*.leaf' -mtime +30 -delete 2>/dev/null  # Of abandoned jobs.
   [[ ${SLURM_TOPOLOGY_ADDR:-} == *.* ]] && zone=${SLURM_TOPOLOGY_ADDR%.*}
   run_with_restarts spray worker --join "$SPRAY_COORDINATOR_ADDRESS" ${zone:+--zone "$zone"} \
-    --state-dir "$SPRAY_STATE_DIR/$SLURM_JOB_ID/$SLURMD_NODENAME"
+    --state-dir "$SPRAY_STATE_DIR/$SPRAY_FIRST_JOB_ID/$SLURMD_NODENAME"
 }
 export -f run_with_restarts run_worker
 

@@ -15,3 +15,6 @@ The Slurm script has a state directory for each job.
 
 A review of the new protocol found that a copy with the original's name, resumed on other voters, stored an end that took a later fault from the original. A copy beside the original's live workers
 now gets a key of its own, and a directory reopens a seal of other voters that lacks one of its faults.
+
+An independent test then found three more. A run on one borrowed worker discarded the lender's run; that now takes most of its holders. Two runs in shared state directories took each other's faults once their locks were gone;
+the stored `--join` now tells them apart. And a state directory for each Slurm job cost a resubmitted job its checkpoint; it is now that of the first job in the output directory.

@@ -44,13 +44,23 @@ bool is_record_file(const AnchoredPath& path) {
   return path.get_path().extension() == kRecordExtension;
 }
 
-// A rename keeps it. A copy has another, also if it reuses the inode's number.
+// A rename keeps it. A copy has another, also if it reuses the inode's number. So has a file that
+// was made read-only.
 std::uint64_t get_file_identity(const File& file) {
   struct statx status {};
-  if (statx(file.get_descriptor(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) {
+  if (statx(file.get_descriptor(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME | STATX_MODE,
+            &status) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot identify a record file");
   }
-  return hash_values(status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  return hash_values(status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec,
+                     status.stx_mode & S_IWUSR);
+}
+
+// A backup may hold a hard link to the file.
+void outdate_file(const File* file) {
+  if (file != nullptr) {
+    fchmod(file->get_descriptor(), S_IRUSR);
+  }
 }
 
 // Unlike flock(2), these locks can be tested without being taken. A file system without locks must
@@ -176,7 +186,7 @@ void RecordStore::write_file(const VoterState& state, std::unique_ptr<File>& loc
     file->write_text({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
     file->sync_to_disk();
     rename_file(temporary_path, path);
-    lock = std::move(file);
+    outdate_file(std::exchange(lock, std::move(file)).get());
   } catch (const std::system_error&) {
     remove_entry(temporary_path);
     throw;
@@ -189,6 +199,9 @@ void RecordStore::abandon_file(const VoterState& state) const {
   const AnchoredPath directory = open_state_directory(state_directory_);
   if (const AnchoredPath path = directory / format_file_name(state); has_entry(path)) {
     rename_file(path, directory / format_file_name(state, /*is_abandoned=*/true));
+    outdate_file(
+        open_state_file(directory / format_file_name(state, /*is_abandoned=*/true), O_RDONLY)
+            .get());
   }
   sync_directory(directory);
 }

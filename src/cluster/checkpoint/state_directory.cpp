@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <climits>
+#include <deque>
 #include <system_error>
 
 #include "base/error.hpp"
@@ -27,16 +29,28 @@ bool is_trusted_user(uid_t user_id) {
          (stat("/", &root_status) == 0 && user_id == root_status.st_uid);
 }
 
-// Checks each existing prefix of `path`, and the target of each one that is a symbolic link.
+// Checks each existing directory and symbolic link through which the kernel resolves `path`.
 void check_path_owners(const AnchoredPath& path) {
+  constexpr int kMaxLinkCount = 40;
+  const std::filesystem::path relative_path = path.get_relative_path();
+  std::deque<std::filesystem::path> names(relative_path.begin(), relative_path.end());
   std::filesystem::path prefix;
-  for (const std::filesystem::path& name : std::filesystem::path(path.get_relative_path())) {
-    prefix /= name;
-    for (const int flags : {AT_SYMLINK_NOFOLLOW, 0}) {
-      struct stat status {};
-      require_access(fstatat(path.get_anchor_descriptor(), prefix.c_str(), &status, flags) != 0 ||
-                         is_trusted_user(status.st_uid),
-                     prefix, "belongs to another user");
+  for (int link_count = 0; !names.empty();) {
+    prefix /= names.front();
+    names.pop_front();
+    struct stat status {};
+    if (fstatat(path.get_anchor_descriptor(), prefix.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
+      return;
+    }
+    require_access(is_trusted_user(status.st_uid), prefix, "belongs to another user");
+    if (S_ISLNK(status.st_mode)) {
+      std::string text(PATH_MAX, '\0');
+      const ssize_t size =
+          readlinkat(path.get_anchor_descriptor(), prefix.c_str(), text.data(), text.size());
+      require_access(size > 0 && ++link_count <= kMaxLinkCount, prefix, "leads nowhere");
+      const std::filesystem::path target = text.substr(0, size);
+      names.insert(names.begin(), target.begin(), target.end());
+      prefix = prefix.parent_path();
     }
   }
 }

@@ -19,6 +19,9 @@ void InjectionQueue::add_request(ChannelPointer client, InjectRequest request) {
 }
 
 std::optional<InjectFaults> InjectionQueue::poll_directive() {
+  if (!entries_.empty() && listener_ != nullptr && !listener_->can_check_injection()) {
+    return std::nullopt;
+  }
   for (; !is_in_progress_ && !entries_.empty(); entries_.pop_front()) {
     try {
       std::vector<Fault> faults =

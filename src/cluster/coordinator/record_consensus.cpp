@@ -274,9 +274,18 @@ VoterIds RecordConsensus::choose_voters() const {
   });
   const std::uint64_t directory_id = directory_vote_.voter_id;
   const VoterIds& current_ids = record_->voter_ids;
-  // A single voter would make the run depend on one disk.
-  if (ids.empty() || (ids.size() == 1 && count_common_ids(ids, current_ids) == 1 &&
-                      std::ranges::binary_search(current_ids, directory_id))) {
+  // A single voter would make the run depend on one worker. One with a full disk can be a second.
+  if (ids.size() == 1 && options_.expected_worker_count > 1) {
+    const VoterIds memory_ids = publisher_.list_voter_ids(
+        key_, [](const RecordVoter& voter) { return voter.vote.is_durable == 0; });
+    if (!memory_ids.empty()) {
+      ids.insert(std::ranges::lower_bound(ids, memory_ids.front()), memory_ids.front());
+    } else if (count_common_ids(ids, current_ids) == 1 &&
+               std::ranges::binary_search(current_ids, directory_id)) {
+      return current_ids;
+    }
+  }
+  if (ids.empty()) {
     return current_ids;
   }
   if (ids.size() % 2 == 0 && directory_id != 0) {
@@ -332,15 +341,17 @@ bool RecordConsensus::has_stored(const Vote& vote, std::uint64_t revision) const
 }
 
 bool RecordConsensus::has_connected_quorum() const {
-  // A worker that has just joined has not told its id yet.
-  const bool has_unknown_voter =
-      std::ranges::any_of(publisher_.get_voters(), [&](const auto& entry) {
-        return entry.second.vote.key != key_ && !publisher_.is_overdue(entry.second);
-      });
   if (record_->voter_ids.empty()) {
     return !publisher_.get_voters().empty() || options_.expected_worker_count == 0;
   }
-  return has_unknown_voter || has_quorum(*record_, is_any_vote);
+  return has_quorum(*record_, is_any_vote);
+}
+
+bool RecordConsensus::awaits_voter_ids() const {
+  return !has_connected_quorum() &&
+         (std::ranges::any_of(publisher_.get_voters(), [&](const auto& entry) {
+           return entry.second.vote.key != key_ && !publisher_.is_overdue(entry.second);
+         }));
 }
 
 bool RecordConsensus::is_committed(std::uint64_t revision) const {

@@ -59,6 +59,8 @@ class RecordConsensus {
 
   // Whether the connected workers could commit a revision.
   [[nodiscard]] bool has_connected_quorum() const;
+  // Whether a worker that has just joined could still complete that quorum.
+  [[nodiscard]] bool awaits_voter_ids() const;
   // Whether every later coordinator will know `revision`.
   [[nodiscard]] bool is_committed(std::uint64_t revision) const;
   // The same, and it survives the loss of this machine or the restart of any.

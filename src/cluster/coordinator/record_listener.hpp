@@ -17,6 +17,8 @@ class RecordListener {
   // After the checkpoint is committed, and before the images of earlier ones are removed.
   virtual void handle_checkpoint() = 0;
 
+  // False while check_injection cannot tell yet.
+  [[nodiscard]] virtual bool can_check_injection() const = 0;
   // Why a fault could not be confirmed now; empty if it could.
   [[nodiscard]] virtual std::string check_injection() const = 0;
   // After the faults are committed. Sends `text` to `client` once they are durable elsewhere too.

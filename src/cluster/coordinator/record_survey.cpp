@@ -36,6 +36,8 @@ RecordSurvey::RecordSurvey(RecordQuery query)
 
 void RecordSurvey::add_worker(std::uint64_t worker_id, std::span<const RecordCopy> copies) {
   worker_ids_.insert(worker_id);
+  std::set<RecordKey> own_address_keys;
+  std::set<RecordKey> other_address_keys;
   for (const auto& [record, source] : copies) {
     if (record.role != query_.role || (record.key.run_id != query_.run_id &&
                                        record.scenario_checksum != query_.scenario_checksum)) {
@@ -43,10 +45,21 @@ void RecordSurvey::add_worker(std::uint64_t worker_id, std::span<const RecordCop
     }
     add_record(record);
     Run& run = runs_.at(record.key);
+    const bool has_own_address = source == RecordSource::kMemory || source == RecordSource::kDisk;
+    (has_own_address ? own_address_keys : other_address_keys).insert(record.key);
+    run.holder_ids.insert(worker_id);
+    run.has_own_address |= has_own_address;
     run.is_locked |= source == RecordSource::kOtherRun;
     if (source == RecordSource::kMemory) {
       run.waiting_worker_ids.insert(worker_id);
     }
+  }
+  for (const RecordKey& key : other_address_keys) {
+    Run& run = runs_.at(key);
+    run.has_neighbor |= std::ranges::any_of(own_address_keys, [&](const RecordKey& own_key) {
+      return runs_.at(own_key).is_match() && !has_ended(own_key) &&
+             std::ranges::count(run.get_newest().superseded_keys, own_key) == 0;
+    });
   }
 }
 
@@ -88,11 +101,15 @@ bool RecordSurvey::has_ended(const RecordKey& key) const {
   });
 }
 
-// A run that was resumed after its successor's last start is current again.
-bool RecordSurvey::is_superseded(const ReplicatedRecord& record) const {
+// A run that was resumed after its successor's last start is current again. A run at another
+// address that borrowed a few of its workers has not discarded it.
+bool RecordSurvey::is_superseded(const Run& run) const {
+  const ReplicatedRecord& record = run.get_newest();
   return std::ranges::any_of(runs_, [&](const auto& entry) {
-    const ReplicatedRecord& other = entry.second.get_newest();
-    return entry.second.is_match() && other.version.fencing_epoch > record.version.fencing_epoch &&
+    const Run& other_run = entry.second;
+    const ReplicatedRecord& other = other_run.get_newest();
+    return other_run.is_match() && other.version.fencing_epoch > record.version.fencing_epoch &&
+           (other_run.has_own_address || 2 * other_run.holder_ids.size() > run.holder_ids.size()) &&
            (std::ranges::count(other.superseded_keys, record.key) != 0 ||
             (record.start_epoch == 0 &&
              std::ranges::count(other.superseded_keys, kAnyLegacyKey) != 0));
@@ -102,8 +119,7 @@ bool RecordSurvey::is_superseded(const ReplicatedRecord& record) const {
 std::vector<RecordKey> RecordSurvey::list_unfinished_keys() const {
   std::vector<RecordKey> keys;
   for (const auto& [key, run] : runs_) {
-    if (run.is_match() && !run.is_concurrent() && !has_ended(key) &&
-        !is_superseded(run.get_newest())) {
+    if (run.is_match() && !run.is_concurrent() && !has_ended(key) && !is_superseded(run)) {
       keys.push_back(key);
     }
   }
@@ -122,18 +138,18 @@ std::vector<RecordKey> RecordSurvey::list_concurrent_keys() const {
 
 RecordKey RecordSurvey::select_key() const {
   const RecordKey new_key{query_.run_id, query_.directory_id};
-  std::tuple<bool, bool, bool, RecordVersion, RecordKey> best_priority{
-      false, false, false, {}, runs_.contains(new_key) ? copy_key_ : new_key};
+  std::tuple<bool, bool, bool, bool, RecordVersion, RecordKey> best_priority{
+      false, false, false, false, {}, runs_.contains(new_key) ? copy_key_ : new_key};
   const auto consider_run = [&](const RecordKey& key, bool is_own_run) {
     const Run& run = runs_.at(key);
     const bool is_awaited = 2 * run.waiting_worker_ids.size() > worker_ids_.size();
     best_priority =
         std::max(best_priority,
                  {is_own_run, is_own_run && run.waiting_worker_ids.contains(kOutputDirectoryId),
-                  is_awaited, run.get_newest().version, key});
+                  is_awaited, run.has_own_address, run.get_newest().version, key});
   };
   for (const auto& [key, run] : runs_) {
-    if (key.run_id == query_.run_id && run.is_match() && !run.is_concurrent()) {
+    if (key.run_id == query_.run_id && run.is_match() && !run.is_live_elsewhere()) {
       consider_run(key, /*is_own_run=*/!query_.is_directory_lost ||
                             run.get_newest().is_established != 0 || has_ended(key));
     }

@@ -59,7 +59,7 @@ class RecordSurvey {
 
   // The runs with this scenario and name that are neither ended, superseded nor concurrent.
   [[nodiscard]] std::vector<RecordKey> list_unfinished_keys() const;
-  // Those with this scenario and name whose live workers serve another address.
+  // Those with this scenario and name that run at another address, beside this one.
   [[nodiscard]] std::vector<RecordKey> list_concurrent_keys() const;
 
   // Whether some coordinator has written the results of the newest record of `key`.
@@ -77,7 +77,11 @@ class RecordSurvey {
   struct Run {
     std::map<RecordVersion, ReplicatedRecord, std::greater<>> records;
     std::set<std::uint64_t> waiting_worker_ids;  // They have it in memory.
+    std::set<std::uint64_t> holder_ids;
     bool has_directory_name = false;
+    bool has_own_address = false;  // A holder got it with its present --join.
+    // A state directory has it from another --join, beside an unfinished run of this one.
+    bool has_neighbor = false;
     bool is_locked = false;  // By a worker with another --join.
 
     [[nodiscard]] const ReplicatedRecord& get_newest() const { return records.begin()->second; }
@@ -85,10 +89,13 @@ class RecordSurvey {
     [[nodiscard]] bool is_match() const {
       return has_directory_name || !waiting_worker_ids.empty();
     }
-    [[nodiscard]] bool is_concurrent() const { return is_locked && waiting_worker_ids.empty(); }
+    [[nodiscard]] bool is_live_elsewhere() const { return is_locked && waiting_worker_ids.empty(); }
+    [[nodiscard]] bool is_concurrent() const {
+      return is_live_elsewhere() || (has_neighbor && !has_own_address);
+    }
   };
 
-  [[nodiscard]] bool is_superseded(const ReplicatedRecord& record) const;
+  [[nodiscard]] bool is_superseded(const Run& run) const;
 
   RecordQuery query_;
   RecordKey copy_key_;  // For a copy, with the same name, of a live run's directory.

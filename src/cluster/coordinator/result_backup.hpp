@@ -23,7 +23,7 @@ class ResultBackup {
   void start_restore(std::vector<ResultSegment> segments);
   [[nodiscard]] bool is_restoring() const { return is_restoring_; }
   void handle_tick(Clock::time_point now);
-  // Before the directory drops its rows.
+  // Drops the buffer and the directory's own copies.
   void discard_segments();
   // Forward its events while is_restoring.
   [[nodiscard]] ImageRelay& get_relay() { return relay_; }

@@ -183,9 +183,7 @@ void RunReplication::handle_notice(const FencingNotice& notice) {
     return;
   }
   // A new or restarted coordinator yields to a live one, but takes over from one that has failed.
-  if ((notice.key.run_id != directory_.get_record().run_id &&
-       notice.key != consensus_.get_survey().select_key()) ||
-      notice.fencing_epoch <= consensus_.get_directory_epoch() ||
+  if (notice.fencing_epoch <= consensus_.get_directory_epoch() ||
       std::ranges::count(notice.directory_ids, options_.directory_id) == 0) {
     return;
   }
@@ -345,6 +343,7 @@ bool RunReplication::seal_run() {
     return false;
   }
   if (!sealing_revision_) {
+    backup_.discard_segments();  // The summary and the report may need the space.
     RunStage& stage = consensus_.get_record().stage;
     stage = std::max(stage, RunStage::kSealed);
     sealing_revision_ = consensus_.publish_record();

@@ -34,7 +34,7 @@ struct ReplicationOptions {
 
 inline constexpr std::string_view kMissingQuorumRemedy =
     "start the missing workers with their --state-dir; or, if no other coordinator has them, pass "
-    "--resume with --single-coordinator or with a lower --expect-workers";
+    "--resume with a lower --expect-workers, or with --single-coordinator in the run's directory";
 
 enum class RunEnd : std::uint8_t { kFinished, kStopped, kFenced };
 
@@ -80,6 +80,7 @@ class RunReplication final : public RecordListener {
 
   void handle_step(std::span<const StepFinished> reports) override;
   void handle_checkpoint() override { publish_progress(); }
+  [[nodiscard]] bool can_check_injection() const override { return !consensus_.awaits_voter_ids(); }
   [[nodiscard]] std::string check_injection() const override;
   void confirm_faults(ChannelPointer client, std::string text) override;
 

@@ -36,17 +36,25 @@ std::optional<ResultSegment> parse_file_name(std::string_view name) {
 }  // namespace
 
 void SegmentFiles::write_segment(const ResultSegment& segment, ByteSpan contents) {
-  constexpr std::uint64_t kFreeSpaceDivisor = 4;
   try {
     create_private_directory(directory_);
-    if (written_size_ + contents.size() <= measure_free_size(directory_) / kFreeSpaceDivisor) {
-      written_size_ += contents.size();
+    if (reserve_space(contents.size())) {
       File(directory_ / format_file_name(segment), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, 0600)
           .write_text({reinterpret_cast<const char*>(contents.data()), contents.size()});
     }
   } catch (const std::system_error&) {
     return;
   }
+}
+
+bool SegmentFiles::reserve_space(std::uint64_t size) {
+  constexpr std::uint64_t kFreeSpaceDivisor = 4;
+  stored_size_ += size;
+  if (!is_disabled_ && stored_size_ > measure_free_size(directory_) / kFreeSpaceDivisor) {
+    is_disabled_ = true;
+    retain_segments({});
+  }
+  return !is_disabled_;
 }
 
 Bytes SegmentFiles::read_segment(const ResultSegment& segment) const {
@@ -73,7 +81,7 @@ std::vector<ResultSegment> SegmentFiles::list_segments(std::uint64_t run_id,
   return segments;
 }
 
-void SegmentFiles::retain_segments(std::span<const ResultSegment> segments) const {
+void SegmentFiles::retain_segments(std::span<const ResultSegment> segments) {
   std::set<std::string> retained_names;
   std::ranges::transform(segments, std::inserter(retained_names, retained_names.end()),
                          format_file_name);
@@ -82,6 +90,15 @@ void SegmentFiles::retain_segments(std::span<const ResultSegment> segments) cons
     return !parse_file_name(name) || retained_names.contains(name);
   });
   remove_entries(directory_, names);  // Durably: they may be the results of other faults.
+  stored_size_ = 0;
+  for (const std::string& name : retained_names) {
+    if (has_entry(directory_ / name)) {
+      stored_size_ += File(directory_ / name, O_RDONLY).get_size();
+    }
+  }
+  if (stored_size_ != 0) {
+    reserve_space(0);
+  }
 }
 
 }  // namespace spray::cluster

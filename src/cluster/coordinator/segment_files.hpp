@@ -25,7 +25,7 @@ class SegmentFiles {
  public:
   explicit SegmentFiles(AnchoredPath directory) : directory_(std::move(directory)) {}
 
-  // Skips the segment if the copies would take more than a quarter of the free space.
+  // Once the copies would take more than a quarter of the free space, it removes them all for good.
   void write_segment(const ResultSegment& segment, ByteSpan contents);
   // Returns no bytes if the file is missing or damaged.
   [[nodiscard]] Bytes read_segment(const ResultSegment& segment) const;
@@ -35,11 +35,15 @@ class SegmentFiles {
   [[nodiscard]] std::vector<ResultSegment> list_segments(std::uint64_t run_id,
                                                          std::uint64_t max_step_count) const;
   // Removes every other segment. Throws std::system_error.
-  void retain_segments(std::span<const ResultSegment> segments) const;
+  void retain_segments(std::span<const ResultSegment> segments);
 
  private:
+  // Returns whether `size` more bytes may be stored.
+  bool reserve_space(std::uint64_t size);
+
   AnchoredPath directory_;
-  std::uint64_t written_size_ = 0;
+  std::uint64_t stored_size_ = 0;
+  bool is_disabled_ = false;
 };
 
 }  // namespace spray::cluster

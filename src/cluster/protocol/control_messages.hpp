@@ -24,7 +24,8 @@ inline constexpr std::size_t kJoinPaddingSize = std::size_t{10} << 10;
 enum class RecordSource : std::uint8_t {
   kMemory,  // This process got it from a coordinator, and so waits for that run.
   kDisk,
-  kOtherRun  // On disk, and locked by a live worker with another --join.
+  kOtherAddress,  // On disk, from a worker with another --join.
+  kOtherRun       // The same, and that worker is alive.
 };
 
 struct RecordCopy {

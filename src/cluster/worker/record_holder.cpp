@@ -26,9 +26,11 @@ std::vector<RecordCopy> RecordHolder::offer_records() const {
   }
   for (RecordFile& file : store_.read_files()) {
     ReplicatedRecord& record = file.state.record;
-    const RecordSource source = file.is_locked && file.state.join_checksum != join_checksum_
-                                    ? RecordSource::kOtherRun
-                                    : RecordSource::kDisk;
+    const std::uint64_t checksum = file.state.join_checksum;  // 0.4.0 stored none.
+    RecordSource source = RecordSource::kDisk;
+    if (checksum != 0 && checksum != join_checksum_) {
+      source = file.is_locked ? RecordSource::kOtherRun : RecordSource::kOtherAddress;
+    }
     if (record.version != RecordVersion{} &&
         offers.emplace(record.key, record.version, source).second) {
       copies.push_back({std::move(record), source});

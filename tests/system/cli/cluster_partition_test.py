@@ -2,7 +2,7 @@
 
 import signal
 
-from cluster_takeover_test import CHECKPOINT, SHORT_TIMEOUT, TakeoverTestCase
+from cluster_takeover_test import CHECKPOINT, FAULT, SHORT_TIMEOUT, TakeoverTestCase
 from cluster_testing import ENDLESS_OPTIONS, TcpProxy
 
 
@@ -40,9 +40,12 @@ class PartitionSlowTest(TakeoverTestCase):
         new = self.start_machine(1, 2, SHORT_TIMEOUT)
 
         new.wait_for_log("only 1 of 3 voters .* waiting for a majority")
+        client = self.start_spray("inject", self.addresses[1], *FAULT)
         old.send_signal(signal.SIGCONT)
         self.assert_finished_run(0, old)
-        self.assertNotIn("epoch 1 starts", new.log)
+        new.send_signal(signal.SIGTERM)
+        self.assertEqual([new.wait_for_exit(), client.wait_for_exit()], [3, 3])
+        self.assertNotRegex(new.log, "epoch 1 starts|injected at")
 
     def test_behind_a_moved_address_new_workers_do_not_let_a_minority_finish(self) -> None:
         proxy = self.start_proxy(("127.0.0.1", 0), self.port)

@@ -193,8 +193,12 @@ class SlowQuorumTest(TakeoverTestCase):
 
         self.assertIn("not injected: only 1 of 3 voters are connected", self.try_injection(0))
 
+        self.start_joined_worker(3)
+        coordinator.wait_for_log("has joined")
+        self.assertIn("not injected: only 1 of 3 voters", self.try_injection(0))
         self.start_joined_worker(1)
-        wait_until(lambda: self.try_injection(0) == "")
+        coordinator.wait_for_log("has joined")
+        self.inject_fault(0)
         self.assertIn("injected faults: 2", self.query_status())
 
     def test_a_run_of_the_same_scenario_with_another_name_is_separate(self) -> None:

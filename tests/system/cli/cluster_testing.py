@@ -1,6 +1,7 @@
 """Coordinators and workers as processes that a test can watch, stop and cut off."""
 
 import contextlib
+import io
 import math
 import os
 import re
@@ -23,7 +24,24 @@ ENDLESS_OPTIONS = ("--set=job.steps=100000", "--set=output.writes=1.0")
 
 SECRET = "test-secret-5f0c1d"
 WAIT_TIMEOUT_SECONDS = 240.0
+ENDED_STAGE = 2
 RESUMED_EPOCH = r"epoch \d+ starts at (?!0us)"
+
+
+def read_record_stage(path: Path) -> int:
+    """See ReplicatedRecord::visit_state."""
+    stream = io.BytesIO(path.read_bytes()[20 + 40 :])  # The header, key, version and checksum.
+
+    def read_count() -> int:
+        return int.from_bytes(stream.read(8), "little")
+
+    stream.read(read_count())
+    stream.read(8 * read_count() + 4)
+    for _ in range(read_count()):
+        stream.read(read_count())
+    stream.read(8)
+    stream.read(read_count())
+    return stream.read(1)[0]
 
 
 class SprayProcess:
@@ -233,7 +251,9 @@ class ClusterTestCase(CliTestCase):
         for directory in self.directory.glob(pattern):
             paths = list(directory.iterdir())
             self.assertIn([path.suffix for path in paths], ([], [".record"]))
-            self.assertLess(sum(path.stat().st_size for path in paths), 1000)
+            for path in paths:
+                self.assertLess(path.stat().st_size, 1000)
+                self.assertEqual(read_record_stage(path), ENDED_STAGE)
 
     def query_status(self) -> str:
         return self.run_spray("status", self.address, "--token-file=token")

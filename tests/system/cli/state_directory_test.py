@@ -40,7 +40,9 @@ class OtherUserTest(StateDirectoryTestCase):
         (self.directory / "own-link").symlink_to("foreign")
         (self.directory / "foreign-link").symlink_to("own")
         os.lchown(self.directory / "foreign-link", OTHER_USER_ID, OTHER_USER_ID)
+        (self.directory / "deep-link").symlink_to("foreign/own")
 
+        self.assert_refused_directory("deep-link", "belongs to another user")
         for name in "foreign", "foreign/own", "own-link", "foreign-link", "foreign-link/state":
             self.assert_refused_directory(name, "belongs to another user")
 

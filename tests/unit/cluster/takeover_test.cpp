@@ -65,6 +65,20 @@ TEST_F(RecordSurveyTest, ARunWithLiveWorkersElsewhereIsNotTakenOver) {
   EXPECT_THAT(survey.list_concurrent_keys(), ElementsAre(kKey));
 }
 
+TEST_F(RecordSurveyTest, ANeighborInTheSameStateDirectoryIsNotTakenOver) {
+  add_worker({{make_record(1, 10)}, {make_record(2, 20), RecordSource::kOtherAddress}});
+  EXPECT_THAT(survey.list_unfinished_keys(), ElementsAre(kKey));
+}
+
+TEST_F(RecordSurveyTest, ARunOnABorrowedWorkerDiscardsNothing) {
+  ReplicatedRecord end = make_record(2, 20);
+  end.stage = RunStage::kEnded;
+  end.superseded_keys = {kKey};
+  add_worker({{make_record(1, 10)}, {end, RecordSource::kOtherAddress}});
+  add_worker({{make_record(1, 10)}});
+  EXPECT_EQ(select_run_id(), 1);
+}
+
 TEST_F(RecordSurveyTest, TheSuccessorsEpochExceedsOneFromAFasterClock) {
   constexpr std::uint64_t kFutureEpoch = std::uint64_t{1} << 62;
   add_worker({{make_record(1, kFutureEpoch)}});
@@ -101,6 +115,15 @@ TEST_F(VoterTest, ACopyOfTheDiskAndASecondProcessAreOtherVoters) {
 
   EXPECT_NE(start_voter("copy").promise_epoch(0).voter_id, id);
   EXPECT_NE(start_voter().promise_epoch(0).voter_id, id);
+}
+
+TEST_F(VoterTest, ABackupByHardLinkIsAnotherVoter) {
+  const std::uint64_t id = start_voter().accept_record(make_record(1, 10)).voter_id;
+  fs::copy(directory.get_path() / "state", directory.get_path() / "backup",
+           fs::copy_options::recursive | fs::copy_options::create_hard_links);
+  start_voter().promise_epoch(20);
+
+  EXPECT_NE(start_voter("backup").promise_epoch(0).voter_id, id);
 }
 
 TEST_F(VoterTest, AnIdWhoseWriteFailedEndsWithItsProcess) {
@@ -158,7 +181,7 @@ class RecordConsensusTest : public ::testing::Test {
         request.records = {{record}};
       }
       head.channels[index] = std::make_shared<OrderChannel>();
-      head.consensus.add_worker(request, head.channels[index], /*is_on_other_machine=*/true);
+      head.consensus.add_worker(request, head.channels[index], /*is_on_other_machine=*/index >= 4);
     }
     exchange_messages(head);
   }
@@ -182,9 +205,9 @@ class RecordConsensusTest : public ::testing::Test {
         for (const Order& order : std::exchange(channel->orders, {})) {
           Voter& voter = get_voter(index);
           const auto* const request = std::get_if<RequestVote>(&order);
-          const Vote vote = request != nullptr
-                                ? voter.promise_epoch(request->fencing_epoch)
-                                : voter.accept_record(std::get<StoreRecord>(order).record);
+          Vote vote = request != nullptr ? voter.promise_epoch(request->fencing_epoch)
+                                         : voter.accept_record(std::get<StoreRecord>(order).record);
+          vote.is_durable = full_disk_indices.contains(index) ? 0 : 1;
           head.consensus.handle_reply(index + 1, {vote, {voter.get_record()}});
         }
       }
@@ -199,6 +222,7 @@ class RecordConsensusTest : public ::testing::Test {
 
   test::TemporaryDirectory directory;
   std::map<std::uint64_t, Voter> voters;
+  std::set<std::uint64_t> full_disk_indices;
 };
 
 TEST_F(RecordConsensusTest, NewWorkersDoNotCompleteAMajority) {
@@ -228,6 +252,48 @@ TEST_F(RecordConsensusTest, EveryWorkerCanBeReplacedInTurn) {
   Head second = start_head("second", 3);
   join_workers(second, {0, 1, 2});
   EXPECT_FALSE(second.consensus.is_elected());
+}
+
+TEST_F(RecordConsensusTest, AWorkerThatWasNotExpectedLeavesNoVote) {
+  Head first = start_head("first", 1);
+  join_workers(first, {0, 1});
+  lose_workers(first, {1});
+
+  Head second = start_head("second", 1);
+  join_workers(second, {0});
+
+  EXPECT_TRUE(try_commit(second));
+}
+
+TEST_F(RecordConsensusTest, TheOnlyWorkerWithDiskSpaceCanBeLost) {
+  Head first = start_head("first", 3);
+  full_disk_indices = {1, 2};
+  join_workers(first, {0, 1, 2});
+
+  lose_workers(first, {0});
+
+  EXPECT_TRUE(try_commit(first));
+}
+
+TEST_F(RecordConsensusTest, AConfirmationNeedsMostDisksWithOneOnAnotherMachine) {
+  Head first = start_head("first", 5);
+  join_workers(first, {0, 1, 2, 3, 4});
+  const std::uint64_t revision = first.consensus.publish_record();
+  const auto is_durable_after = [&](std::uint64_t index, std::uint64_t is_durable) {
+    Vote vote = get_voter(index).accept_record(first.consensus.get_record());
+    vote.is_durable = is_durable;
+    first.consensus.handle_reply(index + 1, {vote, {}});
+    return first.consensus.is_durable(revision);
+  };
+  for (std::uint64_t index = 0; index < 3; ++index) {
+    EXPECT_FALSE(is_durable_after(index, 1));
+  }
+  EXPECT_FALSE(is_durable_after(4, 0));
+  EXPECT_TRUE(is_durable_after(4, 1));
+  first.consensus.remove_worker(1);
+  EXPECT_TRUE(first.consensus.is_durable(revision));
+  first.consensus.remove_worker(2);
+  EXPECT_FALSE(first.consensus.is_durable(revision));
 }
 
 TEST_F(RecordConsensusTest, TheOutputDirectoryBreaksATieAlsoAfterARestart) {
