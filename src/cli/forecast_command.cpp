@@ -11,6 +11,7 @@
 #include "cli/sweep_executor.hpp"
 #include "cli/sweep_plan.hpp"
 #include "forecast/output.hpp"
+#include "forecast/stored_forecast.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/quantity.hpp"
 #include "scenario/text.hpp"
@@ -72,6 +73,9 @@ class ForecastCommand : public Command {
       return make_sample_scenario(forecast.get_job(), forecast.get_samples()[run.ordinal]);
     };
     sweep.format_tables = [this] { return format_output_files(comparison_); };
+    sweep.holds_other_job = [this](const AnchoredPath& directory) {
+      return forecast::holds_other_job(directory, comparison_);
+    };
     sweep.runs = plan_runs();
     if (!sweep.runs.empty()) {
       sweep.plan_runs = std::bind_front(&ForecastCommand::plan_runs, this);

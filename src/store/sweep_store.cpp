@@ -113,10 +113,14 @@ void SweepStore::open_directory() {
 // The record identifies the job only beside one of its own tables.
 void SweepStore::check_job() const {
   const Record& record = directory_.get_record();
-  if (!record.job_checksum.empty() && record.job_checksum != options_.job_checksum &&
-      !record.is_overwriting && std::ranges::any_of(record.files, [&](const auto& file) {
-        return matches_record(get_path(), file.first, record);
-      })) {
+  const auto is_recorded = [&](const auto& file) {
+    return matches_record(get_path(), file.first, record);
+  };
+  const bool is_other_job = record.job_checksum.empty()
+                                ? options_.holds_other_job && options_.holds_other_job(get_path())
+                                : record.job_checksum != options_.job_checksum &&
+                                      std::ranges::any_of(record.files, is_recorded);
+  if (is_other_job && !record.is_overwriting) {
     throw InputError(fmt::format(
         "cannot resume in output directory {}: its forecast has another scenario, seed, --duration "
         "or --set value; choose another --output, or pass --overwrite",

@@ -25,6 +25,8 @@ struct SweepOptions {
   // Identifies what the tables depend on besides the runs; empty if nothing. A resume refuses
   // another value.
   std::string job_checksum;
+  // Optional. Decides the same from the tables, if the record has no such checksum.
+  std::function<bool(const AnchoredPath& directory)> holds_other_job;
   std::vector<std::string> table_names;
   InputFiles inputs;
 };

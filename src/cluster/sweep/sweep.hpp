@@ -51,7 +51,9 @@ struct Sweep {
   std::function<std::vector<SweepRun>()> plan_runs{};
   std::set<std::size_t> deferred_points{};      // By an earlier coordinator: see Scheduler.
   std::set<std::filesystem::path> input_paths;  // The scenario file and every list file.
-  std::string job_checksum{};                   // See store::SweepOptions.
+  // See store::SweepOptions.
+  std::string job_checksum{};
+  std::function<bool(const AnchoredPath&)> holds_other_job{};
 
   [[nodiscard]] bool has_all_results() const {
     return std::ranges::all_of(runs, [](const SweepRun& run) { return run.result.has_value(); });

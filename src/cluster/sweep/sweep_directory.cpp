@@ -21,6 +21,7 @@ store::SweepOptions make_store_options(const Sweep& sweep, store::OpenMode mode,
               [&sweep](std::size_t index) { return sweep.load_scenario(sweep.runs[index]); },
           .plan_checksum = store::compute_fingerprint(tables.front().contents).checksum,
           .job_checksum = sweep.job_checksum,
+          .holds_other_job = sweep.holds_other_job,
           .table_names = std::move(names),
           .inputs = store::InputFiles(sweep.input_paths)};
 }

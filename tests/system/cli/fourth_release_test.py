@@ -70,7 +70,9 @@ class FourthReleaseTest(UserFilesTestCase):
             self.assert_visible_files_remain("forecast")
             shutil.rmtree(self.directory / "out")
         self.copy_fixture("forecast")
-        self.assert_refused("another scenario", *arguments, "--seed=2")
+        for change in ("seed=2", "fault_process.per_hour=400", "fault_process.repair_time=90ms"):
+            self.assert_refused("another scenario", *arguments, f"--set={change}")
+        self.assert_refused("another scenario", *arguments[:2], "--duration=61s", *arguments[3:])
 
     def test_an_imported_graph_runs(self) -> None:
         self.compute_digest("stored/imported/job.toml")
