@@ -39,7 +39,7 @@ A firewall that rejects all planes for longer than that delay cannot be told fro
 
 The kernel's limit is for each destination host, so eight refusals for each endpoint and peer [took minutes](bugs/killed-host-detected-late.md) with several ranks.
 Beyond loopback one is now enough, but only from the port that took the latest acknowledged data: a firewall that has always rejected some planes then fails no paused peer.
-A peer that has taken no data is checked on its first plane. Requiring all of its ports would have left the first all-to-all after a kill as slow as before.
+A peer that has never sent a packet is checked on its first plane. Requiring all of its ports would have left the first all-to-all after a kill as slow as before.
 
 Eight independent ranks still need eight refusals. The table has the seconds from the kill of eight ranks to the error of the last of eight survivors, through the NCCL plug-in,
 between two namespaces with one address each, on a loaded machine. No survivor has a connection to another, so none learns of it from an abort.

@@ -494,7 +494,9 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
     }
     flow_control_.record_data(header, member.plane, kDatagramHeaderSize + payload.size());
   } else if (header.kind == transport::PacketKind::kAck && header.ack.arrived != 0) {
-    peer.reached_plane = member.plane;
+    if (const PlaneMask planes = endpoint_.find_arrival_planes(header); planes != 0) {
+      peer.reached_plane = transport::find_lowest_bit(planes);
+    }
     flow_control_.get_window_limiter().record_acknowledgement(
         header.source, transport::count_bits(header.ack.arrived));
   } else if (header.kind == transport::PacketKind::kProbeReply) {

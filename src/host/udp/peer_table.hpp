@@ -73,7 +73,7 @@ struct Peer {
   WallTime last_packet_time = WallTime::min();  // Of its latest packet of any kind.
   PortChecks port_checks;
   // The plane of the latest data that it has acknowledged, whose port no firewall rejected.
-  std::uint32_t reached_plane = 0;
+  std::optional<std::uint32_t> reached_plane;
   // Its packs of this incarnation were freed, so none of that data is placed any more.
   std::optional<std::uint32_t> abandoned_incarnation;
   WallTime next_port_check_time;         // Of SilenceMonitor.

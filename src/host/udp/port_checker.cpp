@@ -17,8 +17,10 @@ PortState PortChecker::check_ports(NicId id) {
     checks = {peer.last_packet_time, checks.silence_number + 1};
   }
   receive_refusals();
-  const PlaneMask planes = is_rate_limited(peer)
-                               ? PlaneMask{1} << peer.reached_plane % peer.known_plane_count
+  const bool has_answered = peer.last_packet_time != WallTime::min();
+  const PlaneMask planes = is_rate_limited(peer) && (peer.reached_plane || !has_answered)
+                               ? PlaneMask{1}
+                                     << peer.reached_plane.value_or(0) % peer.known_plane_count
                                : (PlaneMask{1} << peer.known_plane_count) - 1;
   // A live peer gets one check. On loopback the refusal precedes the end of the send.
   visit_planes(planes & ~checks.refused_planes, [&](std::uint32_t plane) {

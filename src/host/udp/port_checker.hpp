@@ -21,7 +21,7 @@ enum class PortState : std::uint8_t {
 // A firewall can refuse one port of a live peer, so all must refuse. Beyond loopback, however, a
 // kernel sends a host about one ICMP error a second, for all of its endpoints together. The refusal
 // of the port that took the latest acknowledged data is therefore enough there,
-// and before any data that of the first plane.
+// as is that of the first plane if the peer has never sent a packet.
 //
 // The checks leave from sockets of their own. With IP_RECVERR on a plane's socket, each error about
 // one peer would fail the next send to any other.

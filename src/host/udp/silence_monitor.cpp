@@ -16,6 +16,9 @@ constexpr Picoseconds kMaxEndDelay = std::chrono::seconds{5};
 constexpr Picoseconds kMaxCheckDelay = std::chrono::milliseconds{500};
 constexpr std::chrono::milliseconds kMinCheckInterval{20};
 
+// Eight processes on a host have each had a refusal by then.
+constexpr Picoseconds kMaxYieldTime = std::chrono::seconds{13};
+
 constexpr std::chrono::seconds kWarningDelay{10};
 
 // Of the packs of all senders that have been silent for the timeout. A paused sender needs its own.
@@ -60,7 +63,9 @@ bool SilenceMonitor::check_connection(NicId id, Picoseconds now, WallTime wall_t
   if (!is_silent_for(check_delay)) {
     return true;
   }
-  if (is_yielding_refusals(id, wall_time)) {
+  // The peer may be alive, and further refusals must not take all of its time.
+  if (is_yielding_refusals(id, wall_time) &&
+      !is_silent_for(std::min(timeout_ / 4, kMaxYieldTime))) {
     return false;
   }
   if (wall_time < peer.next_port_check_time) {
