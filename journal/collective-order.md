@@ -17,14 +17,27 @@ Only the last was built. The others fail on the programs named.
 | `getFuture` waits for the job, so every callback is inline | Plain DDP takes a future for each bucket, and would lose all overlap with the backward pass |
 | Queue later collectives behind the callbacks, without blocking the caller | In `g = f.then(x); all_reduce(); g.then(y)`, a rank whose `g` is incomplete would put `y` before the all-reduce, and another after it. To the back end this equals PowerSGD's race, so it cannot be refused either |
 | Every collective waits for the thread's earlier futures | Exact, but it also blocks programs without callbacks, and can deadlock them |
-| **Every collective and `getFuture` waits for the thread's earlier futures that have callbacks** | Chosen |
+| **Every collective and `getFuture` waits for the earlier futures that have callbacks** | Chosen |
 
 The order is then that in which every callback ran inline. It needs one private fact, whether a future has callbacks, which an explicit template instantiation reads. A PyTorch that renames the member fails the build.
 
 One case has no order: callbacks are attached to two incomplete futures with no call between, and both call a collective. A rank whose futures were complete runs them in the order of attachment, which the others cannot see.
 A rank that meets this fails the group.
 
-150 random programs on three ranks and two groups, with chained, nested and late callbacks and random delays, gave no wrong sum. Six ended with that error.
+## The scope of the wait
+
+The first version kept one list for each thread, over all groups. An independent test found two faults in it.
+
+| Program | Result | Now |
+| --- | --- | --- |
+| A callback on a barrier of a second group only sets a flag, while the first group continues | Deadlock: the first group waited for a future that depended on it | Only a future of the same group is awaited without a limit |
+| The future is a receive's, or another thread took it | Swapped sums | The list is the process's, and has sends and receives too |
+
+A callback of another group's future, or of a receive's, may call a collective or may depend on the next one, and nothing shows which. The collective waits a second for it, and then passes it.
+If that callback calls a collective after all, the group fails. A rank that ran it inline may by then have matched it with the passing collective, and no rank can know that in time. That is a known issue.
+Callbacks can be chained to a running one, so the order is checked at each collective, not only the first.
+
+150 random programs on three ranks and two groups, with chained, nested and late callbacks and random delays, gave no wrong sum. About 5% end with the error.
 
 ## Cost
 

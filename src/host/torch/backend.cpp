@@ -74,7 +74,7 @@ Backend::Backend(std::shared_ptr<collectives::Group> group, std::chrono::millise
 }
 
 void Backend::shutdown() {
-  std::ignore = wait_for_earlier_callbacks(options_->timeout);
+  std::ignore = wait_for_group_callbacks(group_.get(), options_->timeout);
   group_->wait_for_collectives();
   group_->abort_group("the process group was destroyed");
 }

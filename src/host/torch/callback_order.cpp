@@ -3,6 +3,8 @@
 #include <condition_variable>
 #include <list>
 #include <mutex>
+#include <set>
+#include <thread>
 
 #include "host/torch/interpreter_lock.hpp"
 
@@ -11,34 +13,42 @@ namespace spray::torch_backend {
 using c10::ivalue::Future;
 using FutureList = std::list<std::shared_ptr<PendingFuture>>;
 
-// One thread's futures. A callback has a sequence of its own.
-struct FutureSequence {
-  FutureList futures;
-};
-
 struct PendingFuture {
-  enum class State : std::uint8_t { kWaiting, kRunning, kRequestingOrder, kOrdered, kUnordered };
-
   Future* future = nullptr;
-  State state = State::kWaiting;
-  std::shared_ptr<FutureSequence> sequence;  // That which has this future, at `position`.
-  FutureList::iterator position;
-  std::shared_ptr<FutureSequence> inner_sequence = std::make_shared<FutureSequence>();
+  GroupId group = nullptr;
+  std::thread::id creator = std::this_thread::get_id();
+  bool is_running = false;
+  GroupId requested_group = nullptr;      // While the callbacks wait to call a collective on it.
+  std::set<GroupId> ordered_groups;       // Those on which the callbacks have called a collective.
+  std::set<GroupId> unordered_groups;     // Those on which a collective has passed the callbacks.
+  std::shared_ptr<PendingFuture> parent;  // Null unless a callback that still runs has created it.
+  FutureList children;
+  FutureList::iterator position;  // Among the parent's children, or else in `root_futures`.
 };
 
 namespace {
 
-using State = PendingFuture::State;
+using FuturePredicate = c10::function_ref<bool(const PendingFuture&)>;
 
-// Guards all sequences and their futures. It outlives `main`.
-struct OrderLock {
-  std::mutex mutex;
+// The wait for a callback that need not precede the collective, and may depend on it.
+constexpr std::chrono::seconds kOptionalWaitTimeout{1};
+
+constexpr const char* kTimeoutCause =
+    "a collective has waited for the callback of an earlier future until its timeout";
+constexpr const char* kUnorderedCause =
+    "a future's callback calls a collective in an order that can differ between the ranks; wait "
+    "for "
+    "that callback before the group's next collective, and before you attach another such callback";
+
+// It outlives `main`.
+struct Registry {
+  std::mutex mutex;  // Guards every PendingFuture.
   std::condition_variable state_change;
+  FutureList root_futures;
 };
-OrderLock* order_lock = new OrderLock;
+Registry* registry = new Registry;
 
-thread_local PendingFuture* running_future = nullptr;
-thread_local std::shared_ptr<FutureSequence> thread_sequence;
+thread_local std::shared_ptr<PendingFuture> running_future;
 
 // Future is final, and does not tell whether it has callbacks. An explicit instantiation may name
 // its private members.
@@ -53,120 +63,197 @@ struct FutureReader {
 };
 template struct FutureReader<&Future::mutex_, &Future::callbacks_>;
 
-const std::shared_ptr<FutureSequence>& get_current_sequence() {
-  if (running_future != nullptr) {
-    return running_future->inner_sequence;
-  }
-  if (!thread_sequence) {
-    thread_sequence = std::make_shared<FutureSequence>();
-  }
-  return thread_sequence;
+FutureList& get_children(const std::shared_ptr<PendingFuture>& parent) {
+  return parent ? parent->children : registry->root_futures;
 }
 
 bool may_call_collective(const PendingFuture& pending) {
-  return pending.state != State::kWaiting || has_callbacks(*pending.future);
+  return pending.is_running || has_callbacks(*pending.future);
 }
 
-// Waits until no future of `sequence` satisfies `is_earlier`. Returns false at the timeout, which
-// does not apply to an unfinished job, since that has its own.
-bool wait_for_futures(std::unique_lock<std::mutex>& lock, const FutureSequence& sequence,
-                      std::chrono::milliseconds timeout,
-                      c10::function_ref<bool(const PendingFuture&)> is_earlier) {
-  while (true) {
-    const auto entry = std::ranges::find_if(
-        sequence.futures, [&](const auto& candidate) { return is_earlier(*candidate); });
-    if (entry == sequence.futures.end()) {
-      return true;
+void mark_unordered(PendingFuture& pending, GroupId group) {
+  pending.unordered_groups.insert(group);
+  for (const std::shared_ptr<PendingFuture>& child : pending.children) {
+    mark_unordered(*child, group);
+  }
+}
+
+// The waits of one caller for the children of `parent`, except for `self`.
+class CallbackWait {
+ public:
+  CallbackWait(std::unique_lock<std::mutex>& lock, std::shared_ptr<PendingFuture> parent,
+               const PendingFuture* self = nullptr)
+      : lock_(lock), parent_(std::move(parent)), self_(self) {}
+
+  // Returns false at the timeout, which does not apply to an unfinished job, since that has its
+  // own.
+  bool wait_for_required(std::chrono::milliseconds timeout, FuturePredicate is_required) {
+    while (const std::shared_ptr<PendingFuture> pending = find_future(is_required)) {
+      const bool was_running = pending->is_running;
+      if (!registry->state_change.wait_for(lock_, timeout,
+                                           [&] {
+                                             return find_future(is_required) != pending ||
+                                                    pending->is_running != was_running;
+                                           }) &&
+          was_running) {
+        return false;
+      }
     }
-    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the wait can erase the entry.
-    const std::shared_ptr<PendingFuture> pending = *entry;
-    const State state = pending->state;
-    const auto has_changed = [&] {
-      return !pending->sequence || pending->state != state || !is_earlier(*pending);
+    return true;
+  }
+
+  // Afterwards the remaining callbacks may call no collective on `group`.
+  bool wait_and_pass(GroupId group, std::chrono::milliseconds timeout, FuturePredicate is_required,
+                     FuturePredicate is_optional) {
+    const auto has_optional = [&] {
+      return find_future([&](const PendingFuture& pending) {
+               return !pending.unordered_groups.contains(group) && is_optional(pending);
+             }) != nullptr;
     };
-    if (!order_lock->state_change.wait_for(lock, timeout, has_changed) &&
-        state != State::kWaiting) {
-      return false;
+    // Either wait can leave new futures of both kinds.
+    for (bool has_expired = false;;) {
+      if (!wait_for_required(timeout, is_required)) {
+        return false;
+      }
+      if (has_expired || !has_optional()) {
+        break;
+      }
+      has_expired =
+          !registry->state_change.wait_for(lock_, kOptionalWaitTimeout, std::not_fn(has_optional));
     }
+    for (const std::shared_ptr<PendingFuture>& pending : get_children(parent_)) {
+      if (pending.get() != self_ && may_call_collective(*pending)) {
+        mark_unordered(*pending, group);
+      }
+    }
+    return true;
   }
-}
 
-// The first collective of a callback. Its thread has attached other futures' callbacks in an
-// unknown order, unless a collective or a future came between, so only one of them may call a
-// collective.
-bool request_order(std::unique_lock<std::mutex>& lock, PendingFuture& pending,
-                   std::chrono::milliseconds timeout) {
-  const std::shared_ptr<FutureSequence> sequence = pending.sequence;
-  pending.state = State::kRequestingOrder;
-  for (const std::shared_ptr<PendingFuture>& other : sequence->futures) {
-    if (other.get() != &pending && other->state == State::kRequestingOrder) {
-      pending.state = other->state = State::kUnordered;
+ private:
+  [[nodiscard]] std::shared_ptr<PendingFuture> find_future(FuturePredicate predicate) const {
+    for (const std::shared_ptr<PendingFuture>& pending : get_children(parent_)) {
+      if (pending.get() != self_ && predicate(*pending) && may_call_collective(*pending)) {
+        return pending;
+      }
+    }
+    return nullptr;
+  }
+
+  std::unique_lock<std::mutex>& lock_;
+  std::shared_ptr<PendingFuture> parent_;
+  const PendingFuture* self_;
+};
+
+// Precedes each collective of `pending`'s callbacks, to which more can be chained at any time.
+// Nothing shows whether they were attached before those of its siblings, so only one of the two may
+// call a collective, unless each uses its future's own group.
+const char* request_order(std::unique_lock<std::mutex>& lock, PendingFuture& pending, GroupId group,
+                          std::chrono::milliseconds timeout) {
+  for (const std::shared_ptr<PendingFuture>& other : get_children(pending.parent)) {
+    const bool are_separate =
+        group == pending.group && other->requested_group == other->group && other->group != group;
+    if (other.get() != &pending && other->requested_group != nullptr && !are_separate) {
+      mark_unordered(*other, other->requested_group);
+      mark_unordered(pending, group);
     }
   }
-  order_lock->state_change.notify_all();
+  pending.requested_group = group;
+  registry->state_change.notify_all();
+  const auto is_possible = [&] { return !pending.unordered_groups.contains(group); };
   const bool has_returned =
-      wait_for_futures(lock, *sequence, timeout, [&](const PendingFuture& other) {
-        return pending.state == State::kRequestingOrder && &other != &pending &&
-               may_call_collective(other);
-      });
-  if (pending.state == State::kRequestingOrder) {
-    pending.state = State::kOrdered;
+      CallbackWait(lock, pending.parent, &pending)
+          .wait_and_pass(
+              group, timeout,
+              [&](const PendingFuture& other) {
+                return is_possible() && (other.ordered_groups.contains(group) ||
+                                         (other.group == group && !other.is_running));
+              },
+              [&](const PendingFuture& other) {
+                return is_possible() && other.creator == pending.creator &&
+                       other.requested_group == nullptr;
+              });
+  pending.requested_group = nullptr;
+  if (!has_returned || !is_possible()) {
+    return has_returned ? kUnorderedCause : kTimeoutCause;
   }
-  return has_returned;
+  pending.ordered_groups.insert(group);
+  return nullptr;
 }
 
 }  // namespace
 
-std::shared_ptr<PendingFuture> add_pending_future(Future& future) {
+std::shared_ptr<PendingFuture> add_pending_future(Future& future, GroupId group) {
   auto pending = std::make_shared<PendingFuture>();
   pending->future = &future;
-  const std::shared_ptr<FutureSequence>& sequence = get_current_sequence();
-  const std::lock_guard lock(order_lock->mutex);
-  pending->position = sequence->futures.insert(sequence->futures.end(), pending);
-  pending->sequence = sequence;
+  pending->group = group;
+  pending->parent = running_future;
+  const std::lock_guard lock(registry->mutex);
+  if (running_future) {
+    pending->unordered_groups = running_future->unordered_groups;
+  }
+  FutureList& futures = get_children(running_future);
+  pending->position = futures.insert(futures.end(), pending);
   return pending;
 }
 
 void run_callbacks(const std::shared_ptr<PendingFuture>& pending,
                    c10::function_ref<void()> complete_future) noexcept {
-  std::unique_lock lock(order_lock->mutex);
-  pending->state = State::kRunning;
+  std::unique_lock lock(registry->mutex);
+  pending->is_running = true;
+  registry->state_change.notify_all();
   lock.unlock();
-  PendingFuture* const outer_future = std::exchange(running_future, pending.get());
+  std::shared_ptr<PendingFuture> outer_future = std::exchange(running_future, pending);
   complete_future();
-  running_future = outer_future;
+  running_future = std::move(outer_future);
   lock.lock();
-  // The futures that the callbacks have left pass to the thread that has attached these.
-  const std::shared_ptr<FutureSequence> sequence = std::move(pending->sequence);
-  for (const std::shared_ptr<PendingFuture>& inner : pending->inner_sequence->futures) {
-    inner->sequence = sequence;
+  // The futures that the callbacks have left take their position.
+  for (const std::shared_ptr<PendingFuture>& child : pending->children) {
+    child->parent = pending->parent;
+    child->creator = pending->creator;
   }
-  sequence->futures.splice(pending->position, pending->inner_sequence->futures);
-  sequence->futures.erase(pending->position);
-  order_lock->state_change.notify_all();
+  FutureList& futures = get_children(pending->parent);
+  futures.splice(pending->position, pending->children);
+  futures.erase(pending->position);
+  pending->parent.reset();
+  registry->state_change.notify_all();
 }
 
-const char* wait_for_earlier_callbacks(std::chrono::milliseconds timeout) {
-  constexpr const char* kTimeoutCause =
-      "a collective has waited for the callback of an earlier future until its timeout";
-  const FutureSequence& sequence = *get_current_sequence();
+const char* wait_for_group_callbacks(GroupId group, std::chrono::milliseconds timeout) {
   const InterpreterLockRelease release;
-  std::unique_lock lock(order_lock->mutex);
-  if (running_future != nullptr && running_future->state == State::kRunning &&
-      !request_order(lock, *running_future, timeout)) {
-    return kTimeoutCause;
+  std::unique_lock lock(registry->mutex);
+  const auto is_required = [&](const PendingFuture& pending) { return pending.group == group; };
+  return CallbackWait(lock, running_future).wait_for_required(timeout, is_required) ? nullptr
+                                                                                    : kTimeoutCause;
+}
+
+const char* order_collective(GroupId group, std::chrono::milliseconds timeout) {
+  const InterpreterLockRelease release;
+  std::unique_lock lock(registry->mutex);
+  for (std::shared_ptr<PendingFuture> pending = running_future; pending;
+       pending = pending->parent) {
+    if (pending->unordered_groups.contains(group)) {
+      return kUnorderedCause;
+    }
+    if (const char* cause = request_order(lock, *pending, group, timeout)) {
+      return cause;
+    }
   }
-  if (running_future != nullptr && running_future->state == State::kUnordered) {
-    return "the callbacks of two futures call collectives in an order that can differ between the "
-           "ranks; attach each callback before the next call of get_future or of a collective";
-  }
-  return wait_for_futures(lock, sequence, timeout, may_call_collective) ? nullptr : kTimeoutCause;
+  const bool has_returned =
+      CallbackWait(lock, running_future)
+          .wait_and_pass(
+              group, timeout,
+              [&](const PendingFuture& other) {
+                return other.group == group || other.ordered_groups.contains(group);
+              },
+              [&](const PendingFuture& other) {
+                return other.group != group && other.creator == std::this_thread::get_id();
+              });
+  return has_returned ? nullptr : kTimeoutCause;
 }
 
 void forget_pending_futures() {
-  order_lock = new OrderLock;
-  running_future = nullptr;
-  thread_sequence.reset();
+  registry = new Registry;
+  running_future.reset();
 }
 
 }  // namespace spray::torch_backend

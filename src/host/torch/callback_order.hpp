@@ -12,19 +12,27 @@
 // journal/collective-order.md.
 namespace spray::torch_backend {
 
-// A collective's future, from its creation until its callbacks have returned.
+using GroupId = const void*;
+
+// A future, from its creation until its callbacks have returned.
 struct PendingFuture;
 
-// The calling thread is the one that attaches the callbacks. `future` must outlive run_callbacks.
-std::shared_ptr<PendingFuture> add_pending_future(c10::ivalue::Future& future);
+// `group` is null for a send or a receive. `future` must outlive run_callbacks.
+std::shared_ptr<PendingFuture> add_pending_future(c10::ivalue::Future& future, GroupId group);
 
 // Calls `complete_future`, which runs the callbacks and must not throw.
 void run_callbacks(const std::shared_ptr<PendingFuture>& pending,
                    c10::function_ref<void()> complete_future) noexcept;
 
-// Waits for the callbacks that precede the calling thread's next collective. The result is null, or
-// else the reason why that collective has no order. `timeout` applies to each running callback.
-[[nodiscard]] const char* wait_for_earlier_callbacks(std::chrono::milliseconds timeout);
+// Waits for the callbacks of the futures of `group`'s collectives, unless the caller is one of
+// them. `timeout` applies to each running callback. The result is null, or else the cause of a
+// failure.
+[[nodiscard]] const char* wait_for_group_callbacks(GroupId group,
+                                                   std::chrono::milliseconds timeout);
+
+// Precedes a collective of `group`, and has the same result. It also waits for other callbacks, but
+// only briefly, since those may depend on this collective. They may then call none on `group`.
+[[nodiscard]] const char* order_collective(GroupId group, std::chrono::milliseconds timeout);
 
 // For a forked child, which has none of the callbacks' threads.
 void forget_pending_futures();

@@ -46,7 +46,9 @@ void close_groups() {
     }
   };
   if (is_normal_exit) {
-    std::ignore = wait_for_earlier_callbacks(std::chrono::milliseconds{kMaxTimeoutMs});
+    visit_groups([](Group& group) {
+      std::ignore = wait_for_group_callbacks(&group, std::chrono::milliseconds{kMaxTimeoutMs});
+    });
     visit_groups([](Group& group) { group.wait_for_collectives(); });
   }
   visit_groups([](Group& group) { group.abort_group("the process exits"); });

@@ -18,7 +18,7 @@ void Work::abort_group(std::string cause) const {
 }
 
 void Work::wait_for_order() const {
-  if (const char* cause = wait_for_earlier_callbacks(timeout_)) {
+  if (const char* cause = order_collective(group_id_, timeout_)) {
     abort_group(cause);
   }
 }
@@ -56,11 +56,7 @@ void Work::finish_work(const std::exception_ptr& error) {
 }
 
 void Work::finish_with_callbacks(const std::exception_ptr& error) noexcept {
-  if (pending_future_) {
-    run_callbacks(pending_future_, [&] { complete_future(error); });
-  } else {
-    complete_future(error);
-  }
+  run_callbacks(pending_future_, [&] { complete_future(error); });
   finish(error);
 }
 
@@ -87,15 +83,16 @@ void Work::complete_future(const std::exception_ptr& error) noexcept try {
 
 c10::intrusive_ptr<c10::ivalue::Future> Work::getFuture() {
   const bool is_collective = !c10d::isP2POp(opType_);
-  if (is_collective) {
-    wait_for_order();
+  // Callbacks that are attached to one future after another then have a known order.
+  if (const char* cause = is_collective ? wait_for_group_callbacks(group_id_, timeout_) : nullptr) {
+    abort_group(cause);
   }
   const std::lock_guard lock(future_mutex_);
   if (!future_) {
     auto future = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors());
     const bool is_completed = isCompleted();
-    if (is_collective && !is_completed) {
-      pending_future_ = add_pending_future(*future);
+    if (!is_completed) {
+      pending_future_ = add_pending_future(*future, is_collective ? group_id_ : nullptr);
     }
     future_ = std::move(future);
     if (is_completed) {

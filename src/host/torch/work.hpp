@@ -12,13 +12,14 @@ class Work final : public c10d::Work {
  public:
   // A send or a receive has no timeout of its own, so `timeout` applies to a wait for it.
   Work(int rank, c10d::OpType type, std::vector<at::Tensor> outputs,
-       std::chrono::milliseconds timeout, std::weak_ptr<collectives::Group> group)
+       std::chrono::milliseconds timeout, const std::shared_ptr<collectives::Group>& group)
       : c10d::Work(rank, type),
         outputs_(std::move(outputs)),
         timeout_(timeout),
-        group_(std::move(group)) {}
+        group_(group),
+        group_id_(group.get()) {}
 
-  // Waits for the callbacks that precede a collective or its future, or else aborts the group.
+  // Waits for the callbacks that precede this collective, or else aborts the group.
   void wait_for_order() const;
   void set_sequence_number(std::uint64_t number) { sequence_number_ = number; }
   void set_source_rank(int rank) { source_rank_ = rank; }
@@ -46,9 +47,10 @@ class Work final : public c10d::Work {
   std::atomic<int> source_rank_ = -1;
   std::chrono::milliseconds timeout_;
   std::weak_ptr<collectives::Group> group_;
+  GroupId group_id_;
   std::mutex future_mutex_;  // Orders the creation of `future_` and the end of the job.
   c10::intrusive_ptr<c10::ivalue::Future> future_;
-  std::shared_ptr<PendingFuture> pending_future_;  // Only a collective has one.
+  std::shared_ptr<PendingFuture> pending_future_;
 };
 
 }  // namespace spray::torch_backend

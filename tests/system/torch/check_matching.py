@@ -1,7 +1,10 @@
 """A torchrun script for four ranks: overlapping tensors, layouts, mismatches and callbacks."""
 
+import concurrent.futures
+import contextlib
 import datetime
 import itertools
+import threading
 import time
 import unittest
 from collections.abc import Callable
@@ -226,6 +229,84 @@ class CallbackTest(unittest.TestCase):
             dist.send(token, rank)
         self.assertEqual([future.wait()[0].item() for future in futures], [4, 40, 400])
 
+    def test_future_of_another_thread_has_the_same_order(self) -> None:
+        time.sleep(0.1 if RANK == 0 else 0)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            future = executor.submit(self.start_sum, 1).result()
+        if RANK == 0:
+            future.wait()
+        result = future.then(lambda _: self.start_sum(100).wait())
+        last = self.start_sum(1000)
+        self.assertEqual([result.wait()[0].item(), last.wait()[0].item()], [400, 4000])
+
+    def test_callback_of_another_group_may_depend_on_a_later_collective(self) -> None:
+        group = dist.new_group()
+        if RANK != 0:
+            dist.barrier()
+        future = self.start_sum(1, group).then(lambda result: result.value())
+        if RANK == 0:
+            dist.barrier()
+        self.assertEqual(future.wait()[0].item(), 4)
+
+    def test_two_callbacks_may_use_a_group_each(self) -> None:
+        groups = [None, dist.new_group()]
+        time.sleep(0.1 if RANK == 0 else 0)
+        futures = [self.start_sum(1, group) for group in groups]
+        first = futures[0].then(lambda _: self.start_sum(10, groups[0]).wait())
+        second = futures[1].then(lambda _: self.start_sum(100, groups[1]).wait())
+        self.assertEqual([first.wait()[0].item(), second.wait()[0].item()], [40, 400])
+
+    def test_callback_may_wait_for_another_that_calls_a_collective(self) -> None:
+        time.sleep(0.1 if RANK == 0 else 0)
+        earlier = self.start_sum(1)
+        result = self.start_sum(10).then(lambda _: self.start_sum(100).wait())
+        self.assertEqual(earlier.then(lambda _: result.wait()).wait()[0].item(), 400)
+
+    def test_receive_callback_that_a_collective_has_passed_fails_the_group(self) -> None:
+        group, token = dist.new_group(), torch.zeros(1)
+        if RANK == 0:
+            future = dist.irecv(token, 1).get_future().then(lambda _: self.start_sum(1, group).wait())
+        dist.barrier(group)
+        dist.barrier()
+        if RANK == 1:
+            dist.send(token, 0)
+        if RANK == 0:
+            with self.assertRaisesRegex(RuntimeError, "in an order that can differ"):
+                future.wait()
+        dist.barrier()
+
+    def test_chained_callback_beside_a_waiting_one_fails_the_group(self) -> None:
+        group, token = dist.new_group(), torch.zeros(1)
+        if RANK == 0:
+            has_called, may_return = threading.Event(), threading.Event()
+
+            def call_and_wait(_: Any) -> None:
+                dist.barrier(group)
+                has_called.set()
+                may_return.wait(60)
+
+            leading = dist.irecv(token, 1, tag=1).get_future().then(call_and_wait)
+            trailing = dist.irecv(token, 1, tag=2).get_future()
+            dist.send(token, 1)
+            self.assertTrue(has_called.wait(60))
+            results = [
+                future.then(lambda _: dist.barrier(group)) for future in (trailing, leading)
+            ]
+            dist.send(token, 1)
+            trailing.wait()
+            may_return.set()
+            with self.assertRaisesRegex(RuntimeError, "in an order that can differ"):
+                results[0].wait()
+        elif RANK == 1:
+            dist.recv(token, 0)
+            dist.send(token, 0, tag=1)
+            dist.barrier(group)
+            dist.recv(token, 0)
+            dist.send(token, 0, tag=2)
+        else:
+            dist.barrier(group)
+        dist.barrier()
+
     def test_callbacks_without_a_known_order_fail_the_group(self) -> None:
         group, token = dist.new_group(), torch.zeros(1)
         if RANK != 0:
@@ -239,6 +320,30 @@ class CallbackTest(unittest.TestCase):
                 with self.assertRaisesRegex(RuntimeError, "in an order that can differ"):
                     result.wait()
         dist.barrier()
+
+
+class KnownIssueCallbackTest(unittest.TestCase):
+    @unittest.expectedFailure
+    def test_collective_that_passes_a_receive_callback_has_no_wrong_sum(self) -> None:
+        """Rank 0's message arrives only after its all-reduce. The other ranks' callbacks ran first."""
+        group, token = dist.new_group(), torch.zeros(1)
+        first, second = torch.tensor([1]), torch.tensor([100])
+        if RANK == 0:
+            future = dist.irecv(token, 1).get_future()
+        else:
+            future = torch.futures.Future()
+            future.set_result(None)
+        result = future.then(lambda _: dist.all_reduce(first, group=group))
+        if RANK == 0:
+            with contextlib.suppress(RuntimeError):
+                dist.all_reduce(second, group=group)
+        dist.barrier()
+        if RANK == 1:
+            dist.send(token, 0)
+        with contextlib.suppress(RuntimeError):
+            result.wait()
+        dist.barrier()
+        self.assertIn((second if RANK == 0 else first).item(), (400, 100) if RANK == 0 else (4, 1))
 
 
 if __name__ == "__main__":
