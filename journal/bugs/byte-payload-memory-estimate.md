@@ -13,7 +13,7 @@ The estimate also lacked the bytes of parity packets and their decoders.
 
 ## Fix
 
-The check compares each packet with the source as it is placed, and keeps only the ranges of incomplete pages. It finds the same defects, and a wrong byte sooner.
+The check compares each packet with the source as it is placed, and keeps only the ranges of incomplete pages. It finds the same defects. A wrong byte is reported when its page is full, as before, so that the more exact message of a duplicate comes first.
 The peak at `mtu = 9000` fell to 498 MiB, for an estimate of 496; one case at 65536 fell from 6,941 to 125 MiB. The estimate counts 0.15 packets of owned bytes for each packet of a NIC that interleaves long writes.
 
 ## Test

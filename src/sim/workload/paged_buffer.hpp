@@ -19,8 +19,8 @@ class PagedBuffer {
     std::uint32_t mtu;
   };
 
-  // Places one packet at `offset`. Returns false if it differs from the source, does not fit in its
-  // page, or overlaps an earlier packet of that page.
+  // Places one packet at `offset`. Returns false if it does not fit in its page, overlaps an
+  // earlier packet of that page, or fills a page that differs from the source.
   [[nodiscard]] bool copy_packet(const Layout& layout, std::uint64_t offset,
                                  std::span<const std::byte> bytes);
 
@@ -35,6 +35,7 @@ class PagedBuffer {
   struct Range {
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
+    std::uint64_t is_intact = 0;
   };
 
   std::vector<Range> ranges_;  // Of the packets of incomplete pages.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "sim/workload/source_memory.hpp"
 
 namespace spray::workload {
@@ -25,15 +27,20 @@ TEST(PagedBufferTest, ClosesEachPageOnceItIsFull) {
   }
 }
 
-TEST(PagedBufferTest, RefusesWrongBytesAndASecondCopy) {
+TEST(PagedBufferTest, RefusesASecondCopy) {
   PagedBuffer buffer;
-  std::vector<std::byte> bytes = read_packet(0);
-  EXPECT_FALSE(buffer.copy_packet(kLayout, kMtu, bytes));
-  EXPECT_TRUE(buffer.copy_packet(kLayout, 0, bytes));
-  EXPECT_FALSE(buffer.copy_packet(kLayout, 0, bytes));
-  bytes = read_packet(kMtu);
-  bytes.back() ^= std::byte{1};
-  EXPECT_FALSE(buffer.copy_packet(kLayout, kMtu, bytes));
+  EXPECT_TRUE(buffer.copy_packet(kLayout, 0, read_packet(0)));
+  EXPECT_FALSE(buffer.copy_packet(kLayout, 0, read_packet(0)));
+}
+
+TEST(PagedBufferTest, RefusesAPageWithAWrongByteInEitherPacket) {
+  for (const std::size_t damaged_index : {0, 1}) {
+    std::array packets{read_packet(0), read_packet(kMtu)};
+    packets.at(damaged_index).back() ^= std::byte{1};
+    PagedBuffer buffer;
+    EXPECT_TRUE(buffer.copy_packet(kLayout, 0, packets[0]));
+    EXPECT_FALSE(buffer.copy_packet(kLayout, kMtu, packets[1]));
+  }
 }
 
 }  // namespace
