@@ -18,4 +18,4 @@ Silence alone is not enough: a paused sender does not count its pause, and would
 
 ## Tests
 
-`PackLimitsTest.SlowReceiverFreesThePacksOfAnEndedSender` and `ReceiverKeepsThePacksOfAPausedSender`. No test reaches the limit.
+`PackLimitsTest.SlowReceiverFreesThePacksOfAnEndedSender` and `ReceiverKeepsThePacksOfAPausedSender`. `SilenceMonitorTest.SlowLongestSilentSenderLosesItsPacksAtTheLimit`.

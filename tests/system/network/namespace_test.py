@@ -181,6 +181,24 @@ class SlowEndedPeerTest(NamespaceTestCase):
 
         self.assertIn("failed: timeout", self.wait_for_exit(client_process, expected_status=1))
 
+    def test_paused_peer_behind_a_rejecting_firewall_does_not_fail(self) -> None:
+        """Only plane 7 carries data, and only the other planes carry its acknowledgements."""
+        self.server.run_tool("sysctl net.ipv4.icmp_ratelimit=0")
+        self.server.add_filter_rule("udp dport 7500-7506 reject")
+        self.client.add_filter_rule("udp dport 7607 drop")
+        server_process = self.start_perf_server()
+        client_process = self.client.start_program(
+            *(PROGRAM, "perf", "--connect", f"{self.server.get_address()}:7471"),
+            *("--size=4KiB", "--depth=1", "--duration=3s", "--verify"),
+            variables={"SPRAY_TIMEOUT_MS": "20000", "SPRAY_PORT": "7600"},
+        )
+        self.wait_until(lambda: self.get_received_packet_count(3) > 300)
+        server_process.send_signal(signal.SIGSTOP)
+        time.sleep(6)  # A fifth of the timeout, and more.
+        server_process.send_signal(signal.SIGCONT)
+
+        self.assertIn("The receiver verified every byte.", self.wait_for_exit(client_process))
+
 
 @unittest.skipUnless(shutil.which("fi_pingpong"), "needs fi_pingpong, from libfabric-bin")
 class ServeAddressTest(NamespaceTestCase):
