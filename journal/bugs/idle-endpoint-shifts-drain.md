@@ -16,4 +16,4 @@ Drains were kept in the transport's time, which stops 10 ms after a missed deadl
 
 ## Tests
 
-`ContractTest.DrainsOfAnIdleEndpointKeepToTheWallClock`.
+`DrainTest.DrainsOfAnIdleEndpointKeepToTheWallClock`.

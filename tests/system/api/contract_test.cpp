@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include <future>
-#include <thread>
 
 #include "support/api_host.hpp"
 
@@ -49,17 +48,6 @@ TEST_F(ContractTest, SendsNoDataOnADrainedPlaneUntilTheDrainIsCancelled) {
   sender_.endpoint.plan_drain(drain);
   count_packets();
   EXPECT_GT(count_packets(), 0);
-}
-
-TEST_F(ContractTest, DrainsOfAnIdleEndpointKeepToTheWallClock) {
-  std::this_thread::sleep_for(std::chrono::milliseconds{20});  // The progress thread sleeps.
-  sender_.endpoint.plan_drain({1, SPRAY_ANY, SPRAY_ANY, SPRAY_ANY, 100'000'000, 20'000'000});
-  sender_.endpoint.plan_drain(
-      {0, SPRAY_ANY, SPRAY_ANY, SPRAY_ANY, 400'000'000, SPRAY_MAX_DRAIN_NS});
-  std::this_thread::sleep_for(std::chrono::milliseconds{400});
-
-  EXPECT_EQ(sender_.complete_write(make_prefix_write(0, kMemorySize)), SPRAY_WRITE_OK);
-  EXPECT_EQ(sender_.endpoint.get_plane_evidence().at(0).sent_packets, 0);
 }
 
 TEST_F(ContractTest, RefusesAnInvalidDrain) {

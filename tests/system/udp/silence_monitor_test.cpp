@@ -25,7 +25,8 @@ class SilenceMonitorTest : public testing::Test {
   const WallTime start_time_ = std::chrono::steady_clock::now();
   const PlaneSockets sockets_{backend::resolve_options({}), 1};
   PeerTable peers_{sockets_.get_address()};
-  const transport::Profile profile_{{.mtu = 1392, .timeout = kTimeout}, transport::HostNetwork{.plane_count = 8}, 1};
+  const transport::Profile profile_{
+      {.mtu = 1392, .timeout = kTimeout}, transport::HostNetwork{.plane_count = 8}, 1};
   transport::Endpoint endpoint_{profile_, 0};
   PortChecker port_checker_{sockets_, peers_};
   PackReceiver packs_;
