@@ -207,12 +207,22 @@ WorkPointer Backend::allgather_coalesced(std::vector<Tensors>& outputs, Tensors&
                 " outputs; expected ", inputs.size());
     results.insert(results.end(), list.begin(), list.end());
   }
+  // Overlapping outputs are written in the order of their views.
+  const auto buffers = std::make_shared<std::vector<Bytes>>();
   std::vector<Phase> phases;
   for (std::size_t index = 0; index < inputs.size(); ++index) {
-    const Tensors parts = c10::fmap(outputs, [&](const Tensors& list) { return list[index]; });
-    check_parts(parts, inputs[index]);
-    phases.emplace_back([parts, member = member_, input = inputs[index]](TensorViews& views) {
-      return make_all_gather(member, views.view_outputs(parts), views.view_input(input));
+    check_parts(c10::fmap(outputs, [&](const Tensors& list) { return list[index]; }),
+                inputs[index]);
+    phases.emplace_back([=, member = member_, input = inputs[index], stride = inputs.size(),
+                         viewed_outputs = index == 0 ? results : Tensors{}](TensorViews& views) {
+      if (index == 0) {
+        *buffers = views.view_outputs(viewed_outputs);
+      }
+      std::vector<Bytes> parts;
+      for (std::size_t position = index; position < buffers->size(); position += stride) {
+        parts.push_back((*buffers)[position]);
+      }
+      return make_all_gather(member, std::move(parts), views.view_input(input));
     });
   }
   return submit_collective(OpType::ALLGATHER, describe_types(inputs), results, inputs,

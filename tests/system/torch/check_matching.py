@@ -73,6 +73,15 @@ class OverlapTest(unittest.TestCase):
         ).wait()
         check_equal(outputs, inputs.transpose(0, 1))
 
+    def test_coalesced_outputs_are_written_in_the_order_of_their_lists(self) -> None:
+        inputs = stack_ranks(2, 100)
+        outputs = [list(pair) for pair in torch.empty_like(inputs)]
+        outputs[0][1] = outputs[1][0]
+        dist.group.WORLD.allgather_coalesced(outputs, list(inputs[RANK])).wait()
+        expected = inputs.clone()
+        expected[0, 1] = inputs[1, 0]
+        check_equal(outputs, [list(pair) for pair in expected])
+
     def test_output_with_a_stride_of_zero(self) -> None:
         inputs = stack_ranks(5)
         values = inputs[RANK].clone().expand(3, 5)
