@@ -1,6 +1,8 @@
 #include "host/udp/fork_exclusion.hpp"
 
+#include <fcntl.h>
 #include <pthread.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
 #include <mutex>
@@ -20,11 +22,16 @@ void lock_before_fork() { get_excluded_sockets().mutex.lock(); }
 
 void unlock_after_fork() { get_excluded_sockets().mutex.unlock(); }
 
+// The numbers stay in use, since the child may still destroy their owner, which closes them.
 void close_in_child() {
+  const int placeholder = eventfd(0, EFD_CLOEXEC);
   for (std::vector<int>& sockets : get_excluded_sockets().lists) {
-    std::ranges::for_each(sockets, close);
+    for (const int socket : sockets) {
+      dup3(placeholder, socket, O_CLOEXEC);
+    }
     sockets.clear();
   }
+  close(placeholder);
   unlock_after_fork();
 }
 
