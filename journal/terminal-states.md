@@ -38,14 +38,17 @@ all later allocations. It replaces `operator new` and `aligned_alloc`, which als
 
 On 0.4.0, the libfabric load on UDP has a violation in 253 of 432 runs.
 
+With the independent test's own shim, which fails `malloc`, 181 stacks of libspray on UDP, 205 on `spray serve` and 100 of libfabric on UDP had no violation either.
+
 ## Cost
 
-Three alternating runs on loopback with `SPRAY_MTU=1392`, of 0.4.0 and of the library with all of this release's changes to the host. The machine had a load of about 80, and the times are three to seven times those of an idle one.
-The ranges overlap in every row, so these runs show no cost, and would not show one below about a half.
+Three alternating runs on loopback with `SPRAY_MTU=1392`, of 0.4.0 and of the library with all of this release's changes to the host. The machine was loaded, at 15 to 21.
+The ranges overlap in every row, so these runs show no cost, and would not show one below about a fifth. An earlier series at a load of 80 overlapped too.
 
 | Measure | 0.4.0 | Now |
 | --- | --- | --- |
-| MPI latency of 64 bytes, us | 20.0, 21.5, 16.1 | 30.9, 27.0, 14.6 |
-| MPI stream of 64 bytes, us | 5.9, 7.6, 3.9 | 8.4, 8.5, 3.6 |
-| MPI stream of 1 MiB, us | 1,643, 1,116, 720 | 969, 1,155, 661 |
-| `udp_incast spray 1 2048`, second step, MB/s | 808, 828, 1,555 | 756, 1,035, 1,408 |
+| MPI latency of 64 bytes, us | 8.5, 8.4, 6.6 | 6.1, 10.1, 9.1 |
+| MPI stream of 64 bytes, us | 2.2, 2.0, 1.5 | 1.5, 1.9, 2.4 |
+| MPI stream of 64 KiB, us | 27.4, 26.2, 25.9 | 25.0, 25.5, 39.0 |
+| MPI stream of 1 MiB, us | 236, 224, 195 | 213, 242, 249 |
+| `udp_incast spray 1 2048`, second figure, MB/s | 5,326, 5,666, 4,841 | 5,813, 6,241, 4,753 |
