@@ -35,6 +35,17 @@ A disk that owed an answer for one timeout at first lost its vote. On an overloa
 
 The campaign also found a worker that stayed with a standby coordinator for ever: the standby had an empty directory, knew no run, and so ignored the notices of the live coordinator's workers. It now yields to any of its directory name.
 
+## The campaign
+
+`check_promises.py takeover_voting` ran 162 seeds on two builds shortly before the last changes, on a heavily loaded machine. Each seed has two jobs.
+
+| Result | Count |
+| --- | --- |
+| Finished jobs | 316, with 2,495 confirmed faults. In 94 the second coordinator finished too |
+| Missing or foreign faults, or differing results | 0 |
+| Failures of each of 13 kinds | 58 to 86 |
+| Seeds that did not finish | 4. In one a worker stayed with the standby. In three the simulated transport never ended a write, which is no fault of the takeover |
+
 ## What no protocol can decide
 
 **A takeover from a first start.** Take two histories. In one, nothing has run. In the other, a run confirmed a fault, and then the coordinator's disk and every worker's were lost.

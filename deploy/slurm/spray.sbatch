@@ -47,7 +47,15 @@ run_with_restarts() {
 # shellcheck disable=SC2317  # srun calls it.
 run_worker() {
   local zone=
-  find "$SPRAY_STATE_DIR" -name '*.leaf' -mtime +30 -delete 2>/dev/null  # Of abandoned jobs.
+  # Remove the images of jobs that were abandoned 30 days ago.
+  find "$SPRAY_STATE_DIR"/[0-9]*/"$SLURMD_NODENAME" -maxdepth 0 -mtime +30 -exec \
+    find {} -maxdepth 1 -regextype egrep -regex '.*/([0-9a-f]{16}-){2}[0-9a-f]{16}[.]leaf' \
+    -delete \; 2>/dev/null
+  # A requeue that has lost the output directory knows only this job's id.
+  if [[ $SPRAY_FIRST_JOB_ID != "$SLURM_JOB_ID" ]]; then
+    (umask 077 && mkdir -p "$SPRAY_STATE_DIR/$SPRAY_FIRST_JOB_ID")
+    ln -sT "$SPRAY_FIRST_JOB_ID" "$SPRAY_STATE_DIR/$SLURM_JOB_ID" 2>/dev/null
+  fi
   [[ ${SLURM_TOPOLOGY_ADDR:-} == *.* ]] && zone=${SLURM_TOPOLOGY_ADDR%.*}
   run_with_restarts spray worker --join "$SPRAY_COORDINATOR_ADDRESS" ${zone:+--zone "$zone"} \
     --state-dir "$SPRAY_STATE_DIR/$SPRAY_FIRST_JOB_ID/$SLURMD_NODENAME"

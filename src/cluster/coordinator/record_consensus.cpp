@@ -274,19 +274,17 @@ VoterIds RecordConsensus::choose_voters() const {
   });
   const std::uint64_t directory_id = directory_vote_.voter_id;
   const VoterIds& current_ids = record_->voter_ids;
-  // A single voter would make the run depend on one worker. One with a full disk can be a second.
-  if (ids.size() == 1 && options_.expected_worker_count > 1) {
-    const VoterIds memory_ids = publisher_.list_voter_ids(
-        key_, [](const RecordVoter& voter) { return voter.vote.is_durable == 0; });
-    if (!memory_ids.empty()) {
-      ids.insert(std::ranges::lower_bound(ids, memory_ids.front()), memory_ids.front());
-    } else if (count_common_ids(ids, current_ids) == 1 &&
-               std::ranges::binary_search(current_ids, directory_id)) {
-      return current_ids;
-    }
-  }
-  if (ids.empty()) {
+  // A single voter would make the run depend on one worker.
+  const bool is_single = ids.size() == 1 && options_.expected_worker_count > 1;
+  const VoterIds memory_ids = publisher_.list_voter_ids(
+      key_, [](const RecordVoter& voter) { return voter.vote.is_durable == 0; });
+  if (ids.empty() || (is_single && memory_ids.empty() && count_common_ids(ids, current_ids) == 1 &&
+                      std::ranges::binary_search(current_ids, directory_id))) {
     return current_ids;
+  }
+  // Unlike the directory, a worker with a full disk survives the coordinator's machine.
+  if (!memory_ids.empty() && (is_single || ids.size() % 2 == 0)) {
+    ids.insert(std::ranges::lower_bound(ids, memory_ids.front()), memory_ids.front());
   }
   if (ids.size() % 2 == 0 && directory_id != 0) {
     ids.insert(std::ranges::lower_bound(ids, directory_id), directory_id);

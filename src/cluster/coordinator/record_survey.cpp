@@ -55,11 +55,7 @@ void RecordSurvey::add_worker(std::uint64_t worker_id, std::span<const RecordCop
     }
   }
   for (const RecordKey& key : other_address_keys) {
-    Run& run = runs_.at(key);
-    run.has_neighbor |= std::ranges::any_of(own_address_keys, [&](const RecordKey& own_key) {
-      return runs_.at(own_key).is_match() && !has_ended(own_key) &&
-             std::ranges::count(run.get_newest().superseded_keys, own_key) == 0;
-    });
+    runs_.at(key).neighbor_keys.insert(own_address_keys.begin(), own_address_keys.end());
   }
 }
 
@@ -101,15 +97,38 @@ bool RecordSurvey::has_ended(const RecordKey& key) const {
   });
 }
 
-// A run that was resumed after its successor's last start is current again. A run at another
-// address that borrowed a few of its workers has not discarded it.
+bool RecordSurvey::is_concurrent(const Run& run) const {
+  const auto is_unfinished = [&](const RecordKey& key) {
+    const Run& neighbor = runs_.at(key);
+    return neighbor.is_match() && !has_ended(key) && !is_superseded(neighbor) &&
+           std::ranges::count(run.get_newest().superseded_keys, key) == 0;
+  };
+  return run.is_live_elsewhere() ||
+         (!run.has_own_address && std::ranges::any_of(run.neighbor_keys, is_unfinished));
+}
+
+std::vector<RecordKey> RecordSurvey::list_superseding_keys(const RecordKey& key) const {
+  std::vector<RecordKey> keys;
+  for (const auto& [other_key, run] : runs_) {
+    if (std::ranges::count(run.get_newest().superseded_keys, key) != 0) {
+      keys.push_back(other_key);
+    }
+  }
+  return keys;
+}
+
+// A run that has continued after its successor's last start is current again. A run at another
+// address that only borrowed its workers has not discarded it.
 bool RecordSurvey::is_superseded(const Run& run) const {
   const ReplicatedRecord& record = run.get_newest();
   return std::ranges::any_of(runs_, [&](const auto& entry) {
     const Run& other_run = entry.second;
     const ReplicatedRecord& other = other_run.get_newest();
+    const bool is_borrower =
+        !other_run.has_own_address && (!run.waiting_worker_ids.empty() ||
+                                       2 * other_run.holder_ids.size() <= run.holder_ids.size());
     return other_run.is_match() && other.version.fencing_epoch > record.version.fencing_epoch &&
-           (other_run.has_own_address || 2 * other_run.holder_ids.size() > run.holder_ids.size()) &&
+           !is_borrower && std::ranges::count(record.concurrent_keys, other.key) == 0 &&
            (std::ranges::count(other.superseded_keys, record.key) != 0 ||
             (record.start_epoch == 0 &&
              std::ranges::count(other.superseded_keys, kAnyLegacyKey) != 0));
@@ -119,7 +138,7 @@ bool RecordSurvey::is_superseded(const Run& run) const {
 std::vector<RecordKey> RecordSurvey::list_unfinished_keys() const {
   std::vector<RecordKey> keys;
   for (const auto& [key, run] : runs_) {
-    if (run.is_match() && !run.is_concurrent() && !has_ended(key) && !is_superseded(run)) {
+    if (run.is_match() && !is_concurrent(run) && !has_ended(key) && !is_superseded(run)) {
       keys.push_back(key);
     }
   }
@@ -129,7 +148,7 @@ std::vector<RecordKey> RecordSurvey::list_unfinished_keys() const {
 std::vector<RecordKey> RecordSurvey::list_concurrent_keys() const {
   std::vector<RecordKey> keys;
   for (const auto& [key, run] : runs_) {
-    if (run.is_match() && run.is_concurrent()) {
+    if (run.is_match() && is_concurrent(run)) {
       keys.push_back(key);
     }
   }

@@ -62,6 +62,9 @@ class RecordSurvey {
   // Those with this scenario and name that run at another address, beside this one.
   [[nodiscard]] std::vector<RecordKey> list_concurrent_keys() const;
 
+  // Those that list `key` as superseded.
+  [[nodiscard]] std::vector<RecordKey> list_superseding_keys(const RecordKey& key) const;
+
   // Whether some coordinator has written the results of the newest record of `key`.
   [[nodiscard]] bool has_ended(const RecordKey& key) const;
 
@@ -80,8 +83,8 @@ class RecordSurvey {
     std::set<std::uint64_t> holder_ids;
     bool has_directory_name = false;
     bool has_own_address = false;  // A holder got it with its present --join.
-    // A state directory has it from another --join, beside an unfinished run of this one.
-    bool has_neighbor = false;
+    // The runs of this --join in the state directories that have it from another.
+    std::set<RecordKey> neighbor_keys;
     bool is_locked = false;  // By a worker with another --join.
 
     [[nodiscard]] const ReplicatedRecord& get_newest() const { return records.begin()->second; }
@@ -90,11 +93,9 @@ class RecordSurvey {
       return has_directory_name || !waiting_worker_ids.empty();
     }
     [[nodiscard]] bool is_live_elsewhere() const { return is_locked && waiting_worker_ids.empty(); }
-    [[nodiscard]] bool is_concurrent() const {
-      return is_live_elsewhere() || (has_neighbor && !has_own_address);
-    }
   };
 
+  [[nodiscard]] bool is_concurrent(const Run& run) const;
   [[nodiscard]] bool is_superseded(const Run& run) const;
 
   RecordQuery query_;

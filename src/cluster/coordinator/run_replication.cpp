@@ -116,6 +116,9 @@ bool RunReplication::relate_other_runs() {
   for (const RecordKey& key : survey.list_concurrent_keys()) {
     has_changed |= key != record.key && add_key(record.concurrent_keys, key);
   }
+  for (const RecordKey& key : survey.list_superseding_keys(record.key)) {  // It has outlived them.
+    has_changed |= add_key(record.concurrent_keys, key);
+  }
   for (const RecordKey& key : survey.list_unfinished_keys()) {
     const ReplicatedRecord& other = *survey.list_records(key).front();
     if (key.run_id == record.key.run_id || std::ranges::count(record.concurrent_keys, key) != 0 ||
@@ -183,7 +186,8 @@ void RunReplication::handle_notice(const FencingNotice& notice) {
     return;
   }
   // A new or restarted coordinator yields to a live one, but takes over from one that has failed.
-  if (notice.fencing_epoch <= consensus_.get_directory_epoch() ||
+  if (notice.scenario_checksum != consensus_.get_survey().get_query().scenario_checksum ||
+      notice.fencing_epoch <= consensus_.get_directory_epoch() ||
       std::ranges::count(notice.directory_ids, options_.directory_id) == 0) {
     return;
   }

@@ -76,10 +76,11 @@ struct FencingNotice {
   RecordKey key;
   std::uint64_t fencing_epoch = 0;
   std::vector<std::uint64_t> directory_ids;
+  std::uint64_t scenario_checksum = 0;
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(key, fencing_epoch, directory_ids);
+    archive(key, fencing_epoch, directory_ids, scenario_checksum);
   }
 };
 

@@ -15,7 +15,8 @@ FencingNotifier::FencingNotifier(Network& network, std::vector<Address> addresse
 void FencingNotifier::add_notice(std::size_t address_index, const ReplicatedRecord& record,
                                  Milliseconds interval) {
   const std::lock_guard lock(mutex_);
-  notices_[record.key] = {record.key, record.version.fencing_epoch, record.directory_ids};
+  notices_[record.key] = {record.key, record.version.fencing_epoch, record.directory_ids,
+                          record.scenario_checksum};
   address_index_ = address_index;
   interval_ = interval;
 }

@@ -79,6 +79,25 @@ TEST_F(RecordSurveyTest, ARunOnABorrowedWorkerDiscardsNothing) {
   EXPECT_EQ(select_run_id(), 1);
 }
 
+TEST_F(RecordSurveyTest, ADiscardedNeighborHidesNoRun) {
+  ReplicatedRecord end = make_record(2, 20);
+  end.stage = RunStage::kEnded;
+  end.superseded_keys = {kKey};
+  add_worker({{make_record(1, 10)}, {end}, {make_record(3, 30), RecordSource::kOtherAddress}});
+  EXPECT_EQ(select_run_id(), 3);
+}
+
+TEST_F(RecordSurveyTest, ARunThatHasOutlivedItsSuccessorIsNotDiscarded) {
+  ReplicatedRecord end = make_record(2, 20);
+  end.stage = RunStage::kEnded;
+  end.superseded_keys = {kKey};
+  ReplicatedRecord record = make_record(1, 10);
+  record.concurrent_keys = {end.key};
+  add_worker({{record}, {end, RecordSource::kOtherAddress}});
+  EXPECT_THAT(survey.list_superseding_keys(kKey), ElementsAre(end.key));
+  EXPECT_EQ(select_run_id(), 1);
+}
+
 TEST_F(RecordSurveyTest, TheSuccessorsEpochExceedsOneFromAFasterClock) {
   constexpr std::uint64_t kFutureEpoch = std::uint64_t{1} << 62;
   add_worker({{make_record(1, kFutureEpoch)}});
@@ -294,6 +313,17 @@ TEST_F(RecordConsensusTest, AConfirmationNeedsMostDisksWithOneOnAnotherMachine) 
   EXPECT_TRUE(first.consensus.is_durable(revision));
   first.consensus.remove_worker(2);
   EXPECT_FALSE(first.consensus.is_durable(revision));
+}
+
+TEST_F(RecordConsensusTest, AWorkerWithAFullDiskCompletesTheMajorityOfATakeover) {
+  Head first = start_head("first", 3);
+  full_disk_indices = {2};
+  join_workers(first, {0, 1, 2});
+
+  Head second = start_head("second", 3);
+  join_workers(second, {1, 2});
+
+  EXPECT_TRUE(try_commit(second));
 }
 
 TEST_F(RecordConsensusTest, TheOutputDirectoryBreaksATieAlsoAfterARestart) {
