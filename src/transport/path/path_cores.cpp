@@ -23,11 +23,7 @@ std::optional<ComponentHealth::Evidence> PathHealth::record_core_loss(
                              {profile.topology->get_pod(paths.leaf), route.label, route.core_code},
                              route.plane, route.send_time, now)) {
     case CoreHealth::Cause::kUnknown:
-      // A sender rarely has a second loss on a gray link. Among many routes it does without all
-      // cores of the spine, rather than wait for one.
-      return profile.port_count * profile.label_count >= ComponentHealth::kMinDispensableCount
-                 ? evidence
-                 : ComponentHealth::Evidence::kDoubtfulLoss;
+      return ComponentHealth::Evidence::kDoubtfulLoss;
     case CoreHealth::Cause::kCore:
       return std::nullopt;
     default:
