@@ -59,11 +59,17 @@ bool is_idling_cheap(const Profile& profile, const PathHealth& health,
                                        2 * profile.byte_rate * convert_to_float(profile.round_trip);
 }
 
-// Whether a plane other than `planes` has a route to the peer that is not retired.
-bool has_other_route(const NicContext& nic, const PathHealth& health, const PeerPaths& paths,
-                     PlaneMask planes) {
-  const PlaneMask other_planes =
-      PathHealth::get_usable_planes(paths, health.get_usable_planes(nic)) & ~planes;
+// Whether a busy port outside `request` has a route to the peer that is not retired. A ready one
+// was left out by choice, and a paced connection that waited for it would leave it out forever.
+bool has_busy_route(const NicContext& nic, const PathHealth& health, const PeerPaths& paths,
+                    const RouteRequest& request) {
+  const Profile& profile = *nic.profile;
+  PlaneMask other_planes =
+      PathHealth::get_usable_planes(paths, health.get_usable_planes(nic)) & ~request.ready.planes;
+  other_planes &= ~nic.ports
+                       .find_ready_ports(other_planes, request.now,
+                                         profile.send_ahead_time + profile.packet_time * 7 / 8)
+                       .planes;
   for (std::uint32_t spine = 0; other_planes != 0 && spine < nic.profile->label_count; ++spine) {
     if ((other_planes & ~health.find_retired_routes(nic, paths, spine)) != 0) {
       return true;
@@ -162,12 +168,12 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
       request.lost_spine != kNoIndex ||
       (profile.paces_uplinks ? !request.is_congested : is_loss_small && profile.port_count > 1);
   const Route detour = select_detour(nic, health, paths, ready_planes, is_free);
-  // Idling is safe only if a later slot, or another plane, has a usable spine.
+  // Idling is safe only if a later slot, or a busy port, has a usable spine.
   if (detour.label != kNoIndex) {
     return detour;
   }
-  return has_other_route(nic, health, paths, ready_planes) ? Route{0, scheduled_spine, ready_planes}
-                                                           : Route{ready_planes, nic.draw_label()};
+  return has_busy_route(nic, health, paths, request) ? Route{0, scheduled_spine, ready_planes}
+                                                     : Route{ready_planes, nic.draw_label()};
 }
 
 Route SourceRoutePolicy::select_detour(NicContext& nic, const PathHealth& health,

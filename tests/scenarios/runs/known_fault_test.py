@@ -33,3 +33,21 @@ job = { steps = 4 }
 traffic = [{ pattern = "ring", size = "4MB", hosts = "0-0,4-4,8-8,12-12", placement = "strided" }]
 fault = [{ target = "fabric-link", count = 40, kind = "down", at = "750ms" }]
 """)
+
+
+class RetiredPlaneTest(CliTestCase):
+    def test_paced_retransmission_does_not_wait_for_a_plane_that_it_avoids(self) -> None:
+        self.write_file("job.toml", """
+fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 4, spines = 2, planes = 2 }
+transport = { timeout = "300us" }
+job = { steps = 40, step_period = "200us" }
+traffic = [{ pattern = "all-to-all", size = ["1KiB", "16KiB"] }]
+fault = [
+  { target = "fabric-link", plane = 0, leaf = 0, spine = 0, kind = "down" },
+  { target = "fabric-link", plane = 0, leaf = 0, spine = 1, kind = "down" },
+  { target = "leaf", plane = 1, leaf = 1, kind = "drop", probability = 0.2 },
+]
+""")
+        for seed in (1, 2):
+            self.compute_digest("job.toml", f"--seed={seed}")
+            self.assertEqual(self.read_summary("last")["status"], "finished")
