@@ -24,10 +24,12 @@ std::vector<std::uint32_t> list_planes(PlaneMask mask) {
 // may be due there: other work would have depended on the link signals that the engine defers.
 void expect_idle_endpoint(nic::ClockedEndpoint<transport::Endpoint> endpoint, NicId id) {
   const Picoseconds deadline = endpoint.get_next_deadline();
+  int scan_request_count = 0;
   for (transport::Stripe stripe{}; endpoint.poll_stripe(deadline, stripe);) {
     // A report to the leaf's arbiter has no timer, and leaves with any other event.
     if (stripe.header.kind == transport::PacketKind::kLossReport) {
       EXPECT_EQ(stripe.header.flags, transport::HeaderFlags::kIsScanRequest) << "idle NIC " << id;
+      EXPECT_LE(++scan_request_count, 2) << "idle NIC " << id;
     } else if (stripe.header.kind != transport::PacketKind::kDemand) {
       EXPECT_EQ(stripe.header.kind, transport::PacketKind::kProbe) << "idle NIC " << id;
     }
