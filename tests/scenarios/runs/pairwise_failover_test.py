@@ -1,4 +1,4 @@
-"""A pairwise exchange beside one failure."""
+"""A pairwise exchange beside one failure, or behind deep buffers."""
 
 from cli_testing import CliTestCase
 
@@ -33,3 +33,17 @@ fault = [{ target = "leaf", plane = 0, leaf = 0, kind = "down", at = "100us" }]
 """
         self.assert_slowdown_below(1.1, scenario)
         self.assertLess(self.read_summary("last")["packets"]["dropped_by_faults"], 2000)
+
+
+class DeepBufferPairwiseTest(CliTestCase):
+    def test_new_connections_do_not_wait_for_their_first_ack(self) -> None:
+        self.write_file(
+            "job.toml",
+            """fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 4, spines = 2, port_buffer = "16MiB" }
+job = { steps = 2 }
+traffic = [{ pattern = "all-to-all", size = "128KiB", window = 1 }]
+""",
+        )
+        self.compute_digest("job.toml")
+        first, second = self.read_summary("last")["steps"]
+        self.assertLess(first["slowest_ns"], 1.1 * second["slowest_ns"])
