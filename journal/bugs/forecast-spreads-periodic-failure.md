@@ -14,6 +14,9 @@ A failure's span applied to all steps, and to any outage between a step's start 
 
 Each set of blocks has its own survey. An outage must meet a busy period of a resource that it covers, both in the timeline and for the phase of its probe.
 
+A further independent test found two errors in that fix. Only a flap's first outage in a step was compared with the busy periods, and the probes of steps that are never consecutive omitted all other incidents,
+so they missed failures that take two faults. Every outage is now compared, and the step before an incident is then a probe of its own.
+
 ## Test
 
-`HashedLinkForecastTest`.
+`HashedLinkForecastTest`, `JointFailureForecastTest`.

@@ -318,18 +318,19 @@ std::optional<std::uint64_t> FailureSurvey::find_middle_step(Picoseconds time) c
   return std::nullopt;
 }
 
-// Steps that are never consecutive have no step before them to compare with, so their probes are
-// isolated.
-Sample FailureSurvey::make_sample(const Probe& probe, bool is_isolated) const {
+// If the pattern's steps are never consecutive, the step before the incident is a probe of its own.
+Sample FailureSurvey::make_sample(const Probe& probe, const ProbedIncident& probed) const {
   const Picoseconds start = probe.time ? *probe.time : draw_first_start(probe.incident);
   const std::optional<std::uint64_t> middle_step = find_middle_step(start);
-  const bool has_neighbors = middle_step && !probe.time;
-  const std::int64_t warm_up_count = has_neighbors && start >= probe_period_ ? 1 : 0;
+  const std::int64_t warm_up_count =
+      !probe.time && !probed.has_earlier_step && start >= probe_period_ ? 1 : 0;
+  const std::int64_t step_count = middle_step && !probe.time ? 2 : 1 - warm_up_count;
+  const std::uint64_t index = middle_step.value_or(loads_->step + warm_up_count);
   Sample sample{.warm_up_count = static_cast<std::size_t>(warm_up_count),
                 .probed_incident = probe.incident.id,
-                .is_isolated = is_isolated || !middle_step};
-  for (std::int64_t offset = -warm_up_count; offset < (has_neighbors ? 2 : 1); ++offset) {
-    sample.steps.push_back({middle_step.value_or(loads_->step) + offset,
+                .is_isolated = probed.is_masked};
+  for (std::int64_t offset = -warm_up_count; offset < step_count; ++offset) {
+    sample.steps.push_back({index + offset,
                             start + offset * probe_period_,
                             ideal_time_,
                             {},
@@ -345,7 +346,8 @@ std::optional<Sample> FailureSurvey::draw_probe(std::uint64_t step_budget) {
   }
   const auto earlier = probed_incidents_.find(probe->incident.id);
   Sample sample =
-      make_sample(*probe, earlier != probed_incidents_.end() && earlier->second.is_masked);
+      make_sample(*probe, earlier != probed_incidents_.end() ? earlier->second
+                                                             : ProbedIncident{probe->incident});
   if (sample.steps.size() > step_budget) {
     return std::nullopt;
   }
@@ -361,9 +363,12 @@ void FailureSurvey::add_results(const Sample& probe, std::span<const sweep::Step
   SPRAY_CHECK(probe.probed_incident.has_value());
   ProbedIncident& probed = probed_incidents_.at(*probe.probed_incident);
   probed.is_pending = false;
-  if (probe.warm_up_count != 0 && results.front().has_failed && !probe.is_isolated) {
-    probed.is_masked = true;
-    return;
+  if (probe.warm_up_count != 0) {
+    probed.has_earlier_step = true;
+    probed.is_masked = results.front().has_failed;
+    if (probed.is_masked || results.size() == 1) {
+      return;
+    }
   }
   for (std::size_t index = probe.warm_up_count; index < results.size(); ++index) {
     const Picoseconds start = probe.steps[index].start;

@@ -57,6 +57,7 @@ class FailureSurvey {
     std::map<Picoseconds, bool> outcomes{};  // By a step's start: whether it failed.
     bool is_pending = false;
     bool is_masked = false;  // The step before it failed, so its probes omit all other incidents.
+    bool has_earlier_step = false;  // The step before it has been simulated.
     bool has_start_probe = false;
     bool has_end_probe = false;
     bool fails_at_start = false;
@@ -96,7 +97,7 @@ class FailureSurvey {
   [[nodiscard]] Picoseconds draw_first_start(const ClassifiedIncident& incident) const;
   // A step near `time` that has the pattern, like those before and after it.
   [[nodiscard]] std::optional<std::uint64_t> find_middle_step(Picoseconds time) const;
-  [[nodiscard]] Sample make_sample(const Probe& probe, bool is_isolated) const;
+  [[nodiscard]] Sample make_sample(const Probe& probe, const ProbedIncident& probed) const;
   // The latest start of a step that `fault` can fail.
   [[nodiscard]] Picoseconds get_last_start(const Fault& fault) const;
   // `quantile` selects the end within the range that the probes leave.

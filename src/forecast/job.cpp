@@ -97,16 +97,27 @@ Picoseconds find_outage_start(const Fault& fault, Picoseconds time) {
 
 bool Job::can_fail_step(const Fault& fault, const StepLoads& loads, Picoseconds start,
                         Picoseconds end) const {
+  if (fault.kind != FaultKind::kFlap || fault.down_time < get_scenario().transport.timeout) {
+    return can_outage_fail_step(fault, loads, start, end);
+  }
+  Fault outage = fault;
+  for (outage.start = find_outage_start(fault, start); outage.start < std::min(end, fault.end);
+       outage.start += fault.period) {
+    outage.end = std::min(outage.start + fault.down_time, fault.end);
+    if (can_outage_fail_step(outage, loads, start, end)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Job::can_outage_fail_step(const Fault& fault, const StepLoads& loads, Picoseconds start,
+                               Picoseconds end) const {
   const Scenario& scenario = get_scenario();
-  const Picoseconds timeout = scenario.transport.timeout;
-  const bool has_long_outages = fault.kind == FaultKind::kFlap && fault.down_time >= timeout;
-  const Picoseconds outage_start = has_long_outages ? find_outage_start(fault, start) : fault.start;
-  const Picoseconds outage_end =
-      has_long_outages ? std::min(outage_start + fault.down_time, fault.end) : fault.end;
   // A packet that is sent between these offsets is lost for a whole timeout.
-  const Picoseconds first = std::max(outage_start - start, {});
-  const Picoseconds last = outage_end - timeout - start;
-  if (outage_start >= end || last < first) {
+  const Picoseconds first = std::max(fault.start - start, {});
+  const Picoseconds last = fault.end - scenario.transport.timeout - start;
+  if (fault.start >= end || last < first) {
     return false;
   }
   if (first.count() == 0 && last >= end - start) {

@@ -101,6 +101,8 @@ class Job {
   [[nodiscard]] StepLoads compute_loads(std::uint64_t step, std::uint32_t thread_count) const;
 
  private:
+  [[nodiscard]] bool can_outage_fail_step(const Fault& fault, const StepLoads& loads,
+                                          Picoseconds start, Picoseconds end) const;
   void find_fault_types();
   // Fills `loads`, from `first_step` on.
   void compute_drawn_loads(std::uint64_t first_step, std::span<StepLoads> loads) const;

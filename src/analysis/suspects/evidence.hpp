@@ -31,7 +31,8 @@ struct Departure {
   std::uint32_t last_wire_size = 0;  // The other members of a data stripe have a full MTU.
   std::uint16_t spine = kNoSpine;
   std::uint16_t core_code = 0;  // See RouteLabelFormat.
-  std::uint16_t packet_class = 0;
+  std::uint8_t packet_class = 0;
+  std::uint8_t is_expedited = 0;
   std::uint16_t congestion = 0;  // See append_step_evidence.
   // By member, after `time`, in units of get_offset_unit.
   std::array<std::uint16_t, transport::kMaxStripeSize> time_offsets{};

@@ -162,7 +162,8 @@ void EvidenceCollector::apply_pending_counts() {
                                                     context_.scenario->transport.mtu),
       .spine = get_spine(header.destination, header.label),
       .core_code = get_core_code(header.label),
-      .packet_class = static_cast<std::uint16_t>(is_data ? PacketClass::kData : control_class)};
+      .packet_class = static_cast<std::uint8_t>(is_data ? PacketClass::kData : control_class),
+      .is_expedited = static_cast<std::uint8_t>(is_data && transport::is_expedited(header))};
   visit_planes(header.plane_mask, [&](std::uint32_t plane) {
     departure.time = std::min(departure.time, end_times[plane]);
   });

@@ -225,7 +225,8 @@ class PacketClassifier {
     PacketPassage packet{.links = components_.list_links(log_.stripes[index].route),
                          .packet_class = static_cast<PacketClass>(departure.packet_class),
                          .is_trimmed = (arrival.marks & transport::PacketMarks::kTrimmed) != 0 &&
-                                       departure.packet_class == 0};
+                                       departure.packet_class == 0,
+                         .is_expedited = departure.is_expedited != 0};
     const bool is_full_size =
         packet.packet_class == PacketClass::kData && departure.planes >> plane != 1;
     const std::uint32_t size =

@@ -133,6 +133,9 @@ class PortAnalysis {
         size.headers =
             packet->is_trimmed ? static_cast<float>(std::round(periods_.data * kHeaderSize)) : 0.0F;
         size.data = packet->is_trimmed && is_last_hop ? 0.0F : packet->wire_size;
+        if (packet->is_expedited) {
+          size.headers += static_cast<float>(std::round(periods_.data * size.data));
+        }
         size.stale_data =
             duration + 2 * byte_time_ * full_size_ >= drain_time_ / 2 ? size.data : 0.0F;
       }
@@ -179,7 +182,7 @@ class PortAnalysis {
           data_size + 2 * full_size_ >= fabric_.port_buffer_size &&
           bound_data_size(backlog.stale_data) + 2 * full_size_ >= fabric_.port_buffer_size / 2.0;
     }
-    // Control packets and headers pass it while it waits.
+    // Control packets, headers and expedited data pass it while it waits.
     const std::size_t exit_index =
         find_visit_after(index, packet.excess_delay < 0 ? drain_time_ : packet.excess_delay);
     packet.max_wait +=

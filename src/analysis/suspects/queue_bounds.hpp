@@ -21,6 +21,7 @@ struct PacketPassage {
   float wire_size = 0.0F;  // With that of its copies.
   PacketClass packet_class = PacketClass::kData;
   bool is_trimmed = false;
+  bool is_expedited = false;  // Data in the headers' class.
 
   // The results.
   bool is_in_doubt = false;   // It was lost, or is late enough to need the others.

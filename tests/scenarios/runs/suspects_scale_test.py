@@ -21,6 +21,16 @@ class SuspectsScaleTestCase(CliTestCase):
 
 
 class SuspectsScaleTest(SuspectsScaleTestCase):
+    def test_expedited_data_makes_no_healthy_nic_slow(self) -> None:
+        self.write_file("job.toml", """
+            fabric = {hosts=64, nics_per_host=1, nics_per_leaf=16, planes=2}
+            job = {steps=3}
+            traffic = [{pattern="all-to-all", size="32KiB", skew=1}]""")
+        for seed in range(1, 6):
+            self.compute_digest("job.toml", f"--seed={seed}")
+            statuses = [row["status"] for row in self.read_rows("last/suspects.csv")]
+            self.assertNotIn("confirmed", statuses, seed)
+
     def test_incast_in_each_step_hides_no_gray_link(self) -> None:
         faulty, _, confirmed = self.run_scenario("""
             fabric = {hosts=8, nics_per_leaf=16, port_buffer="32KiB"}

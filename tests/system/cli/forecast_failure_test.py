@@ -9,12 +9,22 @@ fabric = { hosts = 8, nics_per_host = 1, planes = 1, nics_per_leaf = 4, spines =
 transport = { path_selection = "ecmp", congestion_control = "dcqcn", timeout = "2ms" }
 job = { step_period = "1s", restart_time = "10s" }
 """
-DEAD_LINK = 'target = "fabric-link", plane = 0, leaf = 0, spine = 0, kind = "down", silent = true'
+DEAD_LINK = 'target = "fabric-link", plane = 0, leaf = 0, spine = 0, silent = true'
+SEPARATED_LEAVES = """
+fabric = { hosts = 8, nics_per_host = 1, planes = 1, nics_per_leaf = 4, spines = 2 }
+transport = { timeout = "2ms" }
+job = { step_period = "1s", restart_time = "10ms" }
+traffic = [{ pattern = "all-to-all", size = "16KiB" }, { pattern = "ring", size = 64, every = 2 }]
+fault = [
+  { target = "fabric-link", leaf = 0, spine = 0, kind = "down", at = "5s" },
+  { target = "fabric-link", leaf = 1, spine = 1, kind = "down", at = "150s", duration = "60s" },
+]
+"""
 
 
 class HashedLinkForecastTest(CliTestCase):
-    def count_restarts(self, traffic: str, fault_times: str) -> float:
-        faults = f"fault = [{{ {DEAD_LINK}, {fault_times} }}]"
+    def count_restarts(self, traffic: str, fault_times: str, kind: str = "down") -> float:
+        faults = f"fault = [{{ {DEAD_LINK}, kind = '{kind}', {fault_times} }}]"
         self.write_file("job.toml", f"{FABRIC}traffic = [{traffic}]\n{faults}")
         options = ("--duration=300s", "--samples=60", "--threads=2", "--output=out", "--overwrite")
         self.run_spray("forecast", "job.toml", *options)
@@ -36,3 +46,22 @@ class HashedLinkForecastTest(CliTestCase):
 
         self.assertEqual(self.count_restarts(traffic, 'at = "50200ms", duration = "400ms"'), 0)
         self.assertEqual(self.count_restarts(traffic, 'at = "50500ms", duration = "400ms"'), 1)
+
+    def test_any_outage_of_a_flap_can_meet_a_packet(self) -> None:
+        traffic = (
+            '{ name = "first", pattern = "all-to-all", size = "16KiB" }, '
+            '{ pattern = "all-to-all", size = "16KiB", after = "first", compute = "750ms" }'
+        )
+        flap = 'period = "500ms", down_time = "200ms", at = "50200ms", duration = "5s"'
+
+        self.assertEqual(self.count_restarts(traffic, flap, kind="flap"), 1)
+
+
+class JointFailureForecastTest(CliTestCase):
+    def test_two_links_separate_two_leaves_in_steps_with_alternating_blocks(self) -> None:
+        self.write_file("job.toml", SEPARATED_LEAVES)
+
+        self.run_spray("forecast", "job.toml", "--duration=600s", "--threads=2", "--output=out")
+
+        restarts = json.loads(self.read_file("out/forecast.json"))["restarts"]
+        self.assertEqual(restarts["estimate"], 60)
