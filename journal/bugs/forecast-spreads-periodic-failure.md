@@ -16,6 +16,7 @@ Each set of blocks has its own survey. An outage must meet a busy period of a re
 
 A further independent test found two errors in that fix. Only a flap's first outage in a step was compared with the busy periods, and the probes of steps that are never consecutive omitted all other incidents,
 so they missed failures that take two faults. Every outage is now compared, and the step before an incident is then a probe of its own.
+It also showed that a random phase can move a short outage onto another block. With a fixed `step_period`, probes now take the phase of the schedule. After a restart, or with `compute_time`, the phase can still differ.
 
 ## Test
 

@@ -54,8 +54,8 @@ FailureSurvey::FailureSurvey(const Job& job, BlockPattern pattern)
       loads_(&job.get_pattern_loads(pattern)),
       ideal_time_(loads_->ideal_time),
       job_period_(std::max(job.get_scenario().job.get_next_start({}, ideal_time_), ideal_time_)),
-      probe_period_(
-          std::max(job_period_, 2 * (ideal_time_ + job.get_scenario().transport.timeout))) {
+      probe_period_(job_period_ *
+                    ((ideal_time_ + 2 * job.get_scenario().transport.timeout) / job_period_ + 1)) {
   find_route_risks();
   draw_orders();
 }
@@ -246,9 +246,10 @@ std::optional<FailureSurvey::Probe> FailureSurvey::find_follow_up(
     }
     time = failure_time + (success_time - failure_time) / 2;
   }
-  // The last outage of a flap that starts by then.
+  // A step that meets an outage of a flap by then.
   if (fault.kind == FaultKind::kFlap) {
-    time -= (time - fault.start) % fault.period;
+    time =
+        find_scheduled_step(fault, time, -1).value_or(time - (time - fault.start) % fault.period);
   }
   return time <= failure_time ? std::nullopt : std::optional(Probe{probed.incident, time});
 }
@@ -291,9 +292,26 @@ std::optional<FailureSurvey::Probe> FailureSurvey::find_next_probe() const {
   return probe;
 }
 
+std::optional<Picoseconds> FailureSurvey::find_scheduled_step(const Fault& fault, Picoseconds time,
+                                                              int direction) const {
+  constexpr int kMaxDistance = 16;
+  for (int distance = 0; distance < kMaxDistance && !job_->get_scenario().job.compute_time;
+       ++distance) {
+    const Picoseconds start =
+        (time / job_period_ + std::int64_t{direction} * distance) * job_period_;
+    if (start.count() >= 0 && job_->can_fail_step(fault, *loads_, start, start + ideal_time_)) {
+      return start;
+    }
+  }
+  return std::nullopt;
+}
+
 Picoseconds FailureSurvey::draw_first_start(const ClassifiedIncident& incident) const {
   constexpr int kMaxDrawCount = 256;
   const Fault& fault = incident.fault;
+  if (const std::optional<Picoseconds> start = find_scheduled_step(fault, fault.start, 1)) {
+    return *start;
+  }
   for (int index = 0; index < kMaxDrawCount; ++index) {
     const double phase = convert_to_unit_interval(
         hash_values(job_->get_scenario().seed, SurveyDraw::kPhase, incident.id, index));

@@ -93,7 +93,11 @@ class FailureSurvey {
   [[nodiscard]] bool is_eligible(const ClassifiedIncident& incident) const;
   [[nodiscard]] std::optional<Probe> find_next_probe() const;
   [[nodiscard]] std::optional<Probe> find_follow_up(const ProbedIncident& probed) const;
-  // The start of a first step that `incident` can fail, at a random phase.
+  // With a fixed step_period: the start of a step near `time`, in `direction`, that `fault` can
+  // fail if the job has not restarted.
+  [[nodiscard]] std::optional<Picoseconds> find_scheduled_step(const Fault& fault, Picoseconds time,
+                                                               int direction) const;
+  // The start of a first step that `incident` can fail: a scheduled one, or at a random phase.
   [[nodiscard]] Picoseconds draw_first_start(const ClassifiedIncident& incident) const;
   // A step near `time` that has the pattern, like those before and after it.
   [[nodiscard]] std::optional<std::uint64_t> find_middle_step(Picoseconds time) const;

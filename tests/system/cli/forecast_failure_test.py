@@ -2,14 +2,14 @@
 
 import json
 
-from cli_testing import CliTestCase
+from cli_testing import PROGRAM, CliTestCase, run_program
 
 FABRIC = """
 fabric = { hosts = 8, nics_per_host = 1, planes = 1, nics_per_leaf = 4, spines = 2 }
 transport = { path_selection = "ecmp", congestion_control = "dcqcn", timeout = "2ms" }
 job = { step_period = "1s", restart_time = "10s" }
 """
-DEAD_LINK = 'target = "fabric-link", plane = 0, leaf = 0, spine = 0, silent = true'
+DEAD_LINK = 'target = "fabric-link", plane = 0, leaf = 0, silent = true'
 SEPARATED_LEAVES = """
 fabric = { hosts = 8, nics_per_host = 1, planes = 1, nics_per_leaf = 4, spines = 2 }
 transport = { timeout = "2ms" }
@@ -23,8 +23,8 @@ fault = [
 
 
 class HashedLinkForecastTest(CliTestCase):
-    def count_restarts(self, traffic: str, fault_times: str, kind: str = "down") -> float:
-        faults = f"fault = [{{ {DEAD_LINK}, kind = '{kind}', {fault_times} }}]"
+    def count_restarts(self, traffic: str, times: str, kind: str = "down", spine: int = 0) -> float:
+        faults = f"fault = [{{ {DEAD_LINK}, spine = {spine}, kind = '{kind}', {times} }}]"
         self.write_file("job.toml", f"{FABRIC}traffic = [{traffic}]\n{faults}")
         options = ("--duration=300s", "--samples=60", "--threads=2", "--output=out", "--overwrite")
         self.run_spray("forecast", "job.toml", *options)
@@ -46,6 +46,19 @@ class HashedLinkForecastTest(CliTestCase):
 
         self.assertEqual(self.count_restarts(traffic, 'at = "50200ms", duration = "400ms"'), 0)
         self.assertEqual(self.count_restarts(traffic, 'at = "50500ms", duration = "400ms"'), 1)
+
+    def test_a_probe_meets_the_outage_at_the_phase_of_the_step(self) -> None:
+        traffic = (
+            '{ pattern = "ring", size = "16KiB", hosts = "3-4" }, '
+            '{ pattern = "all-to-all", size = "16KiB", start = "500ms" }'
+        )
+        for start_ms in (9900, 12900):
+            for spine in (0, 1):
+                times = f'at = "{start_ms}ms", duration = "200ms"'
+                count = self.count_restarts(traffic, times, spine=spine)
+                run = ("run", "job.toml", "--output=run", "--overwrite", "--set=job.steps=17")
+                status = run_program([PROGRAM, *run], self.directory).returncode
+                self.assertEqual(count, status, (start_ms, spine))  # 1 if a write fails.
 
     def test_any_outage_of_a_flap_can_meet_a_packet(self) -> None:
         traffic = (
