@@ -151,9 +151,18 @@ bool RecordConsensus::has_lost_all_voters(const ReplicatedRecord& record) const 
 bool RecordConsensus::can_start_without_voters(const ReplicatedRecord* record) const {
   const bool has_own_record =
       record != nullptr && record->version.fencing_epoch == directory_epoch_;
-  return !has_voters() || !options_.resumes || has_all_workers() ||
-         (has_own_record && !survey_.get_query().is_directory_lost) ||
-         2 * publisher_.get_voters().size() > options_.expected_worker_count;
+  return !has_voters() || !options_.resumes || has_most_workers() ||
+         (has_own_record && !survey_.get_query().is_directory_lost);
+}
+
+bool RecordConsensus::has_most_workers() const {
+  return has_all_workers() || 2 * publisher_.get_voters().size() > options_.expected_worker_count;
+}
+
+// Until a worker has the record, most workers may have started the run again elsewhere.
+bool RecordConsensus::lacks_first_majority() const {
+  return record_->voter_ids.empty() && record_->stage != RunStage::kEnded &&
+         record_->adopts_records != 0 && record_->is_established == 0 && !has_most_workers();
 }
 
 void RecordConsensus::request_votes(std::uint64_t fencing_epoch) {
@@ -321,7 +330,7 @@ void RecordConsensus::update_voters() {
       !is_first &&
       (has_lost_all_voters(*record_) ||
        (options_.is_single_coordinator && has_all_workers() && !has_connected_quorum()));
-  if ((is_first || replaces_voters) && !publisher_.awaits_votes()) {
+  if ((is_first || replaces_voters) && !publisher_.awaits_votes() && !lacks_first_majority()) {
     if (replaces_voters) {
       log_event(fmt::format("{} are connected; replacing the others", describe_connected_voters()));
       record_->voter_ids.clear();
@@ -340,7 +349,8 @@ bool RecordConsensus::has_stored(const Vote& vote, std::uint64_t revision) const
 
 bool RecordConsensus::has_connected_quorum() const {
   if (record_->voter_ids.empty()) {
-    return !publisher_.get_voters().empty() || options_.expected_worker_count == 0;
+    return !lacks_first_majority() &&
+           (!publisher_.get_voters().empty() || options_.expected_worker_count == 0);
   }
   return has_quorum(*record_, is_any_vote);
 }
@@ -353,7 +363,8 @@ bool RecordConsensus::awaits_voter_ids() const {
 }
 
 bool RecordConsensus::is_committed(std::uint64_t revision) const {
-  return has_quorum(*record_, [&](const Vote& vote) { return has_stored(vote, revision); }) ||
+  return (!lacks_first_majority() &&
+          has_quorum(*record_, [&](const Vote& vote) { return has_stored(vote, revision); })) ||
          (options_.is_single_coordinator && !publisher_.awaits_votes());
 }
 

@@ -75,6 +75,8 @@ class RecordConsensus {
 
   [[nodiscard]] bool has_voters() const { return survey_.get_query().role.empty(); }
   [[nodiscard]] bool has_all_workers() const;
+  [[nodiscard]] bool has_most_workers() const;
+  [[nodiscard]] bool lacks_first_majority() const;
   [[nodiscard]] const ReplicatedRecord* find_newest_record() const;
   [[nodiscard]] std::vector<std::uint64_t> list_voter_ids(const VoterPredicate& is_selected) const;
   [[nodiscard]] bool has_quorum(const ReplicatedRecord& record,

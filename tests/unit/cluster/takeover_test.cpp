@@ -326,6 +326,24 @@ TEST_F(RecordConsensusTest, AWorkerWithAFullDiskCompletesTheMajorityOfATakeover)
   EXPECT_TRUE(try_commit(second));
 }
 
+TEST_F(RecordConsensusTest, AMinorityDoesNotBecomeTheFirstVoters) {
+  Head first = start_head("first", 3);
+  for (std::uint64_t index = 0; index < 3; ++index) {
+    JoinRequest request;
+    request.worker.id = index + 1;
+    first.consensus.add_worker(request, std::make_shared<NullChannel>(), false);
+  }
+  ASSERT_TRUE(first.consensus.poll_election());
+  first.consensus.publish_record();
+
+  lose_workers(first, {0, 1, 2});
+  join_workers(first, {0});
+
+  EXPECT_FALSE(try_commit(first));
+  join_workers(first, {1});
+  EXPECT_TRUE(try_commit(first));
+}
+
 TEST_F(RecordConsensusTest, TheOutputDirectoryBreaksATieAlsoAfterARestart) {
   {
     Head first = start_head("first", 2);
