@@ -35,3 +35,13 @@ class KnownIssueConfirmedSuspectsTest(SuspectsScaleTestCase):
             fault = [{target="leaf", kind="down", count=3, at="3.00001s", duration="2us", silent=true}]""")
         rows = [row for row in self.read_rows("last/suspects.csv") if row["status"] == "confirmed"]
         self.assertEqual({row["symptom"] for row in rows}, {"down"})
+
+    @unittest.expectedFailure
+    def test_dead_spine_is_listed_after_outages_of_its_links(self) -> None:
+        faulty, listed, _ = self.run_scenario("""
+            fabric = {hosts=32, nics_per_host=1, nics_per_leaf=8, planes=2, spines=8}
+            job = {steps=10, step_period="1ms"}
+            traffic = [{pattern="all-to-all", size="128KiB"}]
+            fault = [{target="fabric-link", plane=0, leaf="0-2", spine=0, kind="down", silent=true, duration="300us", stagger="1ms"},
+                     {target="spine", plane=0, spine=0, kind="down", silent=true, at="5ms"}]""")
+        self.assertLessEqual(faulty, listed)
