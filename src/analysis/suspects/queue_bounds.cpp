@@ -99,6 +99,26 @@ class PortAnalysis {
     return index;
   }
 
+  // What `packet` adds to the port while it stays for `duration`.
+  [[nodiscard]] Backlog compute_own_backlog(const PacketPassage& packet, double duration,
+                                            bool is_last_hop) const {
+    Backlog size;
+    if (packet.packet_class != PacketClass::kData) {
+      (packet.packet_class == PacketClass::kControl ? size.control : size.headers) =
+          static_cast<float>(std::round(periods_.control * kHeaderSize));
+    } else {
+      size.headers =
+          packet.is_trimmed ? static_cast<float>(std::round(periods_.data * kHeaderSize)) : 0.0F;
+      size.data = packet.is_trimmed && is_last_hop ? 0.0F : packet.wire_size;
+      if (packet.is_expedited) {
+        size.headers += static_cast<float>(std::round(periods_.data * size.data));
+      }
+      size.stale_data =
+          duration + 2 * byte_time_ * full_size_ >= drain_time_ / 2 ? size.data : 0.0F;
+    }
+    return size;
+  }
+
   // A packet can be at the port from its earliest entry, for as long as its whole delay. One that
   // was lost, or trimmed at a later port, stays no longer than the next of its class that arrived.
   void sum_backlogs(bool is_last_hop) {
@@ -125,20 +145,7 @@ class PortAnalysis {
         duration = std::max(
             {duration, has_next ? next_stay.duration : 0.0, byte_time_ * packet->wire_size});
       }
-      Backlog size;
-      if (packet->packet_class != PacketClass::kData) {
-        (packet->packet_class == PacketClass::kControl ? size.control : size.headers) =
-            static_cast<float>(std::round(periods_.control * kHeaderSize));
-      } else {
-        size.headers =
-            packet->is_trimmed ? static_cast<float>(std::round(periods_.data * kHeaderSize)) : 0.0F;
-        size.data = packet->is_trimmed && is_last_hop ? 0.0F : packet->wire_size;
-        if (packet->is_expedited) {
-          size.headers += static_cast<float>(std::round(periods_.data * size.data));
-        }
-        size.stale_data =
-            duration + 2 * byte_time_ * full_size_ >= drain_time_ / 2 ? size.data : 0.0F;
-      }
+      const Backlog size = compute_own_backlog(*packet, duration, is_last_hop);
       priority_sums_[index] = priority_sums_[index + 1] + size.headers + size.control;
       own_sizes_[index] = size;
       backlogs_[index].add_backlog(size, 1.0F);
