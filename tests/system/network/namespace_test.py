@@ -211,6 +211,12 @@ class ServeAddressTest(NamespaceTestCase):
 
         line = next(line for line in process.stdout if line.startswith("SPRAY_CLUSTER="))
         process.terminate()
+        # ThreadSanitizer can drop a signal during start-up. If the handler did receive the first
+        # signal, the second forces a nonzero exit status, which fails the test.
+        try:
+            process.wait(timeout=TIMEOUT / 4)
+        except subprocess.TimeoutExpired:
+            process.terminate()
 
         self.assertEqual(line, f"SPRAY_CLUSTER={os.uname().nodename}:7000\n")
         self.wait_for_exit(process)
