@@ -254,3 +254,40 @@ The median machine spent 3.7% of its time in the socket threads and 0.3% in writ
 
 No assignment of leaves can help much, because the last machine changes from round to round. On 32 machines, 90% of the owners need 42 to 61 ms a round, which is still 67 s or more in all.
 On 500 machines, repeating each leaf on a second one (`--recovery replicas`) is the remedy that the table suggests; it needs twice the machines, and was not measured here.
+
+## Before the seventh pass: one machine
+
+`make build` of bf2f6697, the main job at full size on 32 vCPUs of an Emerald Rapids, one run, beside compilers from its second minute on. It took 394 s, 1.2 times the limit of 329 s: the leaves' 10,512 s of CPU time on 32 cores.
+The same source takes 228 s on a quiet machine of another type.
+
+| Part | Seconds |
+| --- | --: |
+| Set-up | 0.8 |
+| 1,610 windows | 384.4 |
+| Between the windows | 0.7 |
+| The step's end | 5.2 |
+| Results and output | 3.4 |
+
+| Window, finished by | 50% of the threads | 90% | The last |
+| --- | --: | --: | --: |
+| Mean | 230.9 ms | 235.9 ms | 241.9 ms |
+| Typical | 231.3 ms | 236.6 ms | 238.6 ms |
+| Slowest 1% | 574.8 ms | 584.4 ms | 589.1 ms |
+
+In the windows the threads computed for 85.4% of the time, were descheduled for 11.1%, and waited for each other for 3.5%. So each needs less to do. Eight seconds of `perf record`, by function after inlining:
+
+| Part | Share |
+| --- | --: |
+| Sorting and switch ports | 23.6% |
+| Receiving, placing and building ACKs | 22.0% |
+| Sending and timers | 17.3% |
+| Prefetching NIC state | 12.0% |
+| Building and receiving batches | 8.9% |
+| Handling ACKs | 8.6% |
+
+## Questions for 32 machines of 8 cores, during the seventh pass
+
+1. The main job's table for bf2f6697.
+2. Which codec gives the shortest round: the bit-packed one, the byte-aligned one, or one with twice the bytes? Loopback has no tunnel, so it cannot price a byte.
+3. What does a stall after a power loss, and that of a move, consist of? A local barrier is far shorter than the machines'.
+4. How long does the field job's output take at full size, and in what?

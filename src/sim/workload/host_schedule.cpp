@@ -79,7 +79,7 @@ std::uint32_t HostSchedule::get_restart_count(NicId nic, Picoseconds time) const
 }
 
 transport::MemoryKey HostSchedule::get_memory_key(NicId nic, Picoseconds time) const {
-  return static_cast<transport::MemoryKey>(hash_values(seed_, nic)) + get_restart_count(nic, time);
+  return get_first_memory_key(nic) + get_restart_count(nic, time);
 }
 
 }  // namespace spray::workload

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/hash.hpp"
 #include "scenario/scenario.hpp"
 #include "transport/packet.hpp"
 
@@ -33,6 +34,10 @@ class HostSchedule {
 
   // The key of the memory region of `nic` at `time`. Every restart changes it.
   [[nodiscard]] transport::MemoryKey get_memory_key(NicId nic, Picoseconds time) const;
+  // That key before any restart.
+  [[nodiscard]] transport::MemoryKey get_first_memory_key(NicId nic) const {
+    return static_cast<transport::MemoryKey>(hash_values(seed_, nic));
+  }
 
  private:
   std::uint64_t seed_;
