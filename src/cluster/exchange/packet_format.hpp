@@ -175,8 +175,10 @@ class PacketFormat {
     std::uint64_t excess = (get_fields(*packet) & kCommonFields) ^ expected_fields;
     std::uint64_t planes = std::uint64_t{1} << packet->plane % 64;
     std::uint32_t masks = packet->flags & 1U;
+    ++packet;
     for (std::uint32_t bit = 2;
-         ++packet != end && (get_fields(*packet) & kCommonFields) == expected_fields; bit *= 2) {
+         packet != end && (get_fields(*packet) & kCommonFields) == expected_fields;
+         ++packet, bit *= 2) {
       const std::uint64_t difference = packet->key - packet[-1].key;
       const auto delay =
           std::int64_t{static_cast<std::int32_t>(difference >> fabric::kSaltBitCount)};

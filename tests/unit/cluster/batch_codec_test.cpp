@@ -1,5 +1,6 @@
 #include "cluster/exchange/batch_codec.hpp"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -76,6 +77,92 @@ TEST(BatchCodecTest, RestoresFieldsThatDefeatEveryPrediction) {
   const ByteSpan bytes = encoder.encode_batch(model, batch);
   EXPECT_TRUE(dump_batch(*BatchDecoder(model).decode_batches(1, std::array{bytes}).front()) ==
               dump_batch(batch));
+}
+
+// Stripes whose packets are regular, or differ from that in one field of one packet.
+struct NearlyRegularBatch {
+  NearlyRegularBatch(const engine::Model& model, std::uint32_t stripe_count)
+      : stripes(stripe_count) {
+    const std::uint32_t plane_count = model.scenario.fabric.plane_count;
+    for (std::uint32_t index = 0; index < stripe_count; ++index) {
+      const std::uint64_t draw = hash_values(plane_count, index);
+      const bool is_data = draw % 3 != 0;
+      transport::PacketHeader& header = stripes[index].header;
+      header.destination = 16 + index % 16;
+      header.kind = is_data ? transport::PacketKind::kData : transport::PacketKind::kAck;
+      const std::size_t first_index = packets.size();
+      // The keys wrap around.
+      fabric::OrderKey key = (mix_bits(draw) >> (16 + draw % 24)) - (std::uint64_t{1} << 30);
+      for (std::uint64_t plane = draw % plane_count; plane < plane_count; plane += 1 + draw % 2) {
+        header.plane_mask |= PlaneMask{1} << plane;
+        packets.push_back({.key = key,
+                           .stripe = index,
+                           .plane = static_cast<std::uint8_t>(plane),
+                           .flags = static_cast<std::uint8_t>(
+                               is_data ? fabric::PacketFlags::kFullSize | (draw >> plane & 1)
+                                       : fabric::PacketFlags::kControl),
+                           .port = 0});
+        key += draw_delay(model, hash_values(draw, plane)) << fabric::kSaltBitCount;
+        if (!is_data && draw % 5 != 0) {
+          break;
+        }
+      }
+      fabric::Packet& packet = packets[first_index + (draw >> 8) % (packets.size() - first_index)];
+      const std::uint64_t change = (draw >> 16) % 16;
+      packet.key ^= change == 0 ? std::uint64_t{1} << (draw >> 24) % 64 : 0;
+      packet.plane = change == 1 ? static_cast<std::uint8_t>(index % plane_count) : packet.plane;
+      packet.flags ^= change == 2 ? fabric::PacketFlags::kTrimmed : 0;
+      packet.port ^= change == 3 ? 1 : 0;
+    }
+    batch.destination_leaf = 1;
+    batch.stripes = stripes;
+    batch.packets = packets;
+  }
+
+  // Near the limits of a short delay and of a long one.
+  static std::uint64_t draw_delay(const engine::Model& model, std::uint64_t draw) {
+    const std::uint64_t unit = model.network.header_duration.count();
+    const std::array<std::uint64_t, 6> sizes{0, unit, 127 * unit, 128 * unit, 12345, 1 << 23};
+    const std::uint64_t size = sizes[draw % sizes.size()] + ((draw >> 8) % 4 == 0 ? -1 : 0);
+    return (draw >> 16) % 2 == 0 ? size : -size;
+  }
+
+  std::vector<transport::Stripe> stripes;
+  std::vector<fabric::Packet> packets;
+  engine::Batch batch;
+};
+
+engine::Model make_model_with_planes(int plane_count) {
+  return engine::Model(parse_scenario(fmt::format(R"(
+      fabric = {{hosts = 8, nics_per_leaf = 16, planes = {}}}
+      traffic = [{{pattern = "all-to-all", size = "1KiB"}}])",
+                                                  plane_count)));
+}
+
+TEST(BatchCodecTest, RestoresNearlyRegularPacketsOnAnyNumberOfPlanes) {
+  for (const int plane_count : {1, 2, 8, 9, 16, 32}) {
+    const engine::Model model = make_model_with_planes(plane_count);
+    const NearlyRegularBatch input(model, 4000);
+    BatchEncoder encoder;
+    const ByteSpan bytes = encoder.encode_batch(model, input.batch);
+    EXPECT_TRUE(dump_batch(*BatchDecoder(model).decode_batches(1, std::array{bytes}).front()) ==
+                dump_batch(input.batch))
+        << plane_count << " planes";
+  }
+}
+
+TEST(BatchCodecTest, RefusesEveryTruncatedBatch) {
+  const engine::Model model = make_model_with_planes(8);
+  NearlyRegularBatch input(model, 20);
+  const std::array messages{nic::LeafMessage::make_activation(Picoseconds{5}, 1, 2, 3)};
+  input.batch.messages = messages;
+  BatchEncoder encoder;
+  const ByteSpan bytes = encoder.encode_batch(model, input.batch);
+  BatchDecoder decoder(model);
+  for (std::size_t size = 0; size < bytes.size(); ++size) {
+    const Bytes prefix(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(size));
+    EXPECT_THROW(decoder.decode_batches(1, std::array{ByteSpan(prefix)}), RunError) << size;
+  }
 }
 
 TEST(ParcelCodecTest, EachLeafGetsItsBatchesFromEarlyAndLateParcels) {
