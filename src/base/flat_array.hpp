@@ -146,13 +146,20 @@ class RingQueue {
   std::uint32_t mask_ = 0;
 };
 
-// A min-heap of indices, ordered by key and then by index.
+// An index, and its position among the entries of an IndexHeap that have equal keys.
+struct RankedIndex {
+  std::uint32_t index;
+  std::uint32_t rank = index;
+};
+
+// A min-heap of indices, ordered by key and then by rank.
 template <typename Key>
 class IndexHeap {
  public:
   struct Entry {
     Key key;
     std::uint32_t index;
+    std::uint32_t rank;
   };
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
@@ -164,8 +171,9 @@ class IndexHeap {
     return {entries_.data(), std::min(count, entries_.size())};
   }
 
-  void push(Key key, std::uint32_t index) {
-    entries_.push_back({key, index});
+  void push(Key key, std::uint32_t index) { push(key, RankedIndex{index}); }
+  void push(Key key, RankedIndex value) {
+    entries_.push_back({key, value.index, value.rank});
     std::push_heap(entries_.begin(), entries_.end(), IsLater{});
   }
 
@@ -209,7 +217,7 @@ class IndexHeap {
   struct IsLater {
     bool operator()(const Entry& left, const Entry& right) const {
       return static_cast<int>(left.key > right.key) + static_cast<int>(left.key >= right.key) +
-                 static_cast<int>(left.index > right.index) >=
+                 static_cast<int>(left.rank > right.rank) >=
              2;  // No branch.
     }
   };

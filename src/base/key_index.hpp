@@ -28,21 +28,22 @@ class KeyIndex {
     return index == kNoIndex ? nullptr : &index;
   }
 
-  // Call after appending an element. Returns its index.
-  std::uint32_t insert_last(std::span<const Element> elements) {
-    const auto index = static_cast<std::uint32_t>(elements.size() - 1);
+  // Call after giving element `index` its key. Elements with the key kNoIndex have no slot.
+  void insert_index(std::span<const Element> elements, std::uint32_t index) {
     if (compute_slot_count(elements.size()) > slots_.size()) {
-      reserve(elements.first(index), 2 * elements.size() - 1);
+      reserve(elements, 2 * elements.size() - 1);
+    } else {
+      insert_element(elements, index);
     }
-    insert_element(elements, index);
-    return index;
   }
 
   [[gnu::noinline]] void reserve(std::span<const Element> elements, std::size_t count) {
     if (count != 0 && compute_slot_count(count) > slots_.size()) {
       slots_.assign(compute_slot_count(count), kNoIndex);
       for (std::uint32_t index = 0; index < elements.size(); ++index) {
-        insert_element(elements, index);
+        if (elements[index].get_key() != kNoIndex) {
+          insert_element(elements, index);
+        }
       }
     }
   }

@@ -29,6 +29,9 @@ struct alignas(16) SendConnection {
   PeerPaths paths;
 
   PacketsInFlight flight;
+  // The number of connections that were opened earlier. It breaks the ties of all heaps, so that no
+  // result depends on the order of the connection table.
+  std::uint32_t rank = 0;
   [[no_unique_address]] ConnectionLiveness liveness;
   std::uint8_t next_plane = 0;
   std::int8_t turn_slot_count = 0;    // Used of the current turn; negative if the last ended early.

@@ -14,9 +14,9 @@ class CorePacer {
   // Takes a change of the connection's unsent bytes. Ignores a connection without a post.
   [[gnu::noinline]] void add_backlog(std::uint32_t index, std::int64_t change);
 
-  // Returns whether the connection may send a stripe now. If not, poll_connection returns it after
+  // Returns whether `connection` may send a stripe now. If not, poll_connection returns it after
   // `turn_interval` of virtual time.
-  [[nodiscard]] bool admit_stripe(NicContext& nic, std::uint32_t index, float turn_interval,
+  [[nodiscard]] bool admit_stripe(NicContext& nic, RankedIndex connection, float turn_interval,
                                   Picoseconds now);
   // The connection has used `wire_size` bytes of the core links. `planes` reach its peer.
   void record_transmission(const Profile& profile, std::uint32_t index, float wire_size,

@@ -22,8 +22,8 @@ void probe_other_planes(const LossRecovery::Context& context) {
 void FabricLossDetector::finish_stripe_timeout(const LossRecovery& recovery, const Context& context,
                                                const TimeoutResult& result) {
   if (result.begins_silence) {
-    prober_.begin_silence(context.nic, context.connection.liveness, context.connection_index,
-                          context.now, data_pause_);
+    prober_.begin_silence(context.nic, context.connection, context.connection_index, context.now,
+                          data_pause_);
   }
   if (result.lost != 0) {
     pause_on_lockout(recovery, context);
@@ -47,7 +47,7 @@ ProbeDecision FabricLossDetector::handle_probe_timeout(const LossRecovery& recov
     probe_other_planes(context);
     liveness.has_probe_timer = true;
     prober_.get_timers().set_timer(
-        connection_index,
+        connection, connection_index,
         now + draw_interval(nic, std::max(nic.profile->probe_interval,
                                           std::min(liveness.get_backoff(now),
                                                    nic.profile->config.timeout / 128))));

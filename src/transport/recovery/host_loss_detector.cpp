@@ -150,9 +150,8 @@ void HostLossDetector::route_query(const Context& context, const SentStripe& str
 void HostLossDetector::finish_stripe_timeout(const LossRecovery& /*recovery*/,
                                              const Context& context, const TimeoutResult& result) {
   if (result.begins_silence) {
-    timers_.begin_silence(*context.nic.profile, context.connection.liveness,
-                          context.connection_index, context.now,
-                          [&] { return draw_probe_time(context); });
+    timers_.begin_silence(*context.nic.profile, context.connection, context.connection_index,
+                          context.now, [&] { return draw_probe_time(context); });
   }
 }
 
@@ -181,7 +180,7 @@ ProbeDecision HostLossDetector::handle_probe_timeout(const LossRecovery& recover
                              recovery.get_rtt().get_loss_timeout(profile), now)) {
     return {Action::kDataProbe};
   }
-  timers_.set_timer(connection_index, draw_probe_time(context));
+  timers_.set_timer(connection, connection_index, draw_probe_time(context));
   // The reply has a copy, in case no plane works in both directions.
   return {.action = Action::kProbe,
           .plane_count = is_near_timeout(context) ? kMaxStripeSize : 2,

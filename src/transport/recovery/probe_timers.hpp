@@ -48,21 +48,23 @@ class ProbeTimers {
   [[nodiscard]] std::optional<std::uint32_t> poll_expired_connection(Picoseconds now) {
     return get_next_deadline() <= now ? std::optional(timers_.pop().index) : std::nullopt;
   }
-  void set_timer(std::uint32_t connection_index, Picoseconds time) {
-    timers_.push(time, connection_index);
+  void set_timer(const SendConnection& connection, std::uint32_t connection_index,
+                 Picoseconds time) {
+    timers_.push(time, {connection_index, connection.rank});
   }
 
   // The first probe of a stall is due at once, and a later one at `draw_probe_time()`.
   template <typename DrawProbeTime>
-  void begin_silence(const Profile& profile, ConnectionLiveness& liveness,
+  void begin_silence(const Profile& profile, SendConnection& connection,
                      std::uint32_t connection_index, Picoseconds now,
                      DrawProbeTime draw_probe_time) {
+    ConnectionLiveness& liveness = connection.liveness;
     liveness.state = ConnectionLiveness::State::kSilent;
     if (!liveness.has_probe_timer) {
       liveness.has_probe_timer = true;
-      set_timer(connection_index, liveness.get_stall_time(now) <= 2 * profile.loss_deadline
-                                      ? now
-                                      : draw_probe_time());
+      set_timer(
+          connection, connection_index,
+          liveness.get_stall_time(now) <= 2 * profile.loss_deadline ? now : draw_probe_time());
     }
   }
 
@@ -102,7 +104,7 @@ class ProbeTimers {
       return false;
     }
     liveness.state = ConnectionLiveness::State::kDataProbe;
-    set_timer(connection_index, now + loss_timeout);
+    set_timer(connection, connection_index, now + loss_timeout);
     return true;
   }
 

@@ -267,16 +267,17 @@ std::uint32_t SilenceProber::count_probe_planes(const ConnectionLiveness& livene
   return std::clamp(2 * kMaxStripeSize / std::max(silent_count, 1U), 2U, kMaxStripeSize);
 }
 
-void SilenceProber::begin_silence(NicContext& nic, ConnectionLiveness& liveness,
+void SilenceProber::begin_silence(NicContext& nic, SendConnection& connection,
                                   std::uint32_t connection_index, Picoseconds now,
                                   const DataPause& pause) {
+  const ConnectionLiveness& liveness = connection.liveness;
   if (liveness.state == ConnectionLiveness::State::kActive) {
     silences_.resize(std::max<std::size_t>(silences_.size(), connection_index + 1));
     Silence& silence = silences_[connection_index];
     silence.first_probe_time = kNever;
     silence.unanswered_count = silence.staggered_count = 0;
   }
-  timers_.begin_silence(*nic.profile, liveness, connection_index, now, [&] {
+  timers_.begin_silence(*nic.profile, connection, connection_index, now, [&] {
     return include_pause(nic, pause, draw_probe_time(nic, liveness, connection_index, now), now);
   });
 }
@@ -302,7 +303,7 @@ ProbeDecision SilenceProber::handle_timeout(NicContext& nic, SendConnection& con
                        : ProbeDecision{};
   }
   if (silence.staggered_count != 0) {
-    timers_.set_timer(connection_index,
+    timers_.set_timer(connection, connection_index,
                       now + (silence.interval_end_time - now) / silence.staggered_count--);
     ProbeDecision decision = describe_probe(nic, connection, connection_index, true, now);
     decision.action = ProbeDecision::Action::kStaggeredProbe;
@@ -311,7 +312,7 @@ ProbeDecision SilenceProber::handle_timeout(NicContext& nic, SendConnection& con
   if (timers_.try_data_probe(nic, connection, connection_index, loss_timeout, now)) {
     return {ProbeDecision::Action::kDataProbe};
   }
-  begin_probe_interval(nic, liveness, connection_index, now, pause);
+  begin_probe_interval(nic, connection, connection_index, now, pause);
   return describe_probe(nic, connection, connection_index, silence.staggered_count != 0, now);
 }
 
@@ -336,9 +337,10 @@ ProbeDecision SilenceProber::describe_probe(NicContext& nic, SendConnection& con
           .reply_flags = reply_flags};
 }
 
-void SilenceProber::begin_probe_interval(NicContext& nic, const ConnectionLiveness& liveness,
+void SilenceProber::begin_probe_interval(NicContext& nic, const SendConnection& connection,
                                          std::uint32_t connection_index, Picoseconds now,
                                          const DataPause& pause) {
+  const ConnectionLiveness& liveness = connection.liveness;
   const Profile& profile = *nic.profile;
   Silence& silence = silences_[connection_index];
   silence.first_probe_time = std::min(silence.first_probe_time, now);
@@ -370,7 +372,7 @@ void SilenceProber::begin_probe_interval(NicContext& nic, const ConnectionLivene
             : 0;
     silence.staggered_count = std::max(probe_count, dense_count) - 1;
   }
-  timers_.set_timer(connection_index, now + interval / (silence.staggered_count + 1));
+  timers_.set_timer(connection, connection_index, now + interval / (silence.staggered_count + 1));
 }
 
 }  // namespace spray::transport

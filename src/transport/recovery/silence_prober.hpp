@@ -9,7 +9,7 @@ namespace spray::transport {
 // out.
 class SilenceProber {
  public:
-  void begin_silence(NicContext& nic, ConnectionLiveness& liveness, std::uint32_t connection_index,
+  void begin_silence(NicContext& nic, SendConnection& connection, std::uint32_t connection_index,
                      Picoseconds now, const DataPause& pause = {});
   // A silent peer has answered.
   void end_silence(Picoseconds now) { silence_end_time_ = now; }
@@ -95,7 +95,7 @@ class SilenceProber {
                                                        const ConnectionLiveness& liveness,
                                                        std::uint32_t connection_index,
                                                        Picoseconds now) const;
-  void begin_probe_interval(NicContext& nic, const ConnectionLiveness& liveness,
+  void begin_probe_interval(NicContext& nic, const SendConnection& connection,
                             std::uint32_t connection_index, Picoseconds now,
                             const DataPause& pause);
   [[nodiscard]] Picoseconds get_deadline(const Profile& profile, const ConnectionLiveness& liveness,

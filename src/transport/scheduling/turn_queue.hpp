@@ -39,11 +39,11 @@ class TurnQueue {
     prefetch_elements(unordered_.get_first_entries(2 * turn_count));
   }
 
-  void push(std::uint64_t key, std::uint32_t connection_index) {
+  void push(std::uint64_t key, RankedIndex connection) {
     if (ordered_.is_empty() || ordered_[ordered_.get_size() - 1].key <= key) {
-      ordered_.append() = {key, connection_index};
+      ordered_.append() = {key, connection.index, connection.rank};
     } else {
-      unordered_.push(key, connection_index);
+      unordered_.push(key, connection);
     }
   }
 
@@ -63,7 +63,7 @@ class TurnQueue {
     TurnQueue updated;
     while (!is_empty()) {
       const Entry entry = pop_first();
-      updated.push(get_key(entry), entry.index);
+      updated.push(get_key(entry), {entry.index, entry.rank});
     }
     *this = std::move(updated);
   }

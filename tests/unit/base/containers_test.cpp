@@ -22,7 +22,7 @@ TEST(KeyIndexTest, FindsEveryElementWhileTheArrayGrows) {
   for (std::uint32_t count = 0; count < 1000; ++count) {
     ASSERT_EQ(index.find(elements, count * count), nullptr);
     elements.push_back({count * count});
-    ASSERT_EQ(index.insert_last(elements), count);
+    index.insert_index(elements, count);
   }
   index.reserve(elements, 5000);
   for (std::uint32_t expected = 0; expected < elements.size(); ++expected) {
@@ -42,7 +42,7 @@ TEST(IndexHeapTest, PopsByKeyAndThenIndexAtEverySize) {
     }
     std::ranges::sort(expected);
     for (const auto& entry : expected) {
-      const auto [key, index] = heap.pop();
+      const auto [key, index, rank] = heap.pop();
       EXPECT_EQ(std::pair(key, index), entry);
     }
     EXPECT_TRUE(heap.is_empty());

@@ -67,7 +67,7 @@ class SilenceProberTest : public NicFixture {
     connection.writes.push(writes, {}, 1);
     connection.liveness.fast_probe_count = fast_probe_count;
     SilenceProber prober;
-    prober.begin_silence(get_nic(), connection.liveness, 0, 0us);
+    prober.begin_silence(get_nic(), connection, 0, 0us);
     Silence silence;
     while (prober.get_timers().get_next_deadline() != kNever) {
       const Picoseconds now = prober.get_timers().get_next_deadline();
