@@ -23,6 +23,21 @@ class AssignmentBuilder {
                              [&](std::uint32_t leaf) { return leaves[leaf].load; });
   }
 
+  // Returns false if a worker lacks the memory.
+  bool assign_required_workers() {
+    for (const std::uint32_t leaf : leaf_order_) {
+      const std::uint32_t worker = leaves_[leaf].required_worker;
+      if (worker == LeafDemand::kNoWorker) {
+        continue;
+      }
+      if (!has_memory(worker, leaf)) {
+        return false;
+      }
+      assign_leaf(leaf, worker);
+    }
+    return true;
+  }
+
   // Tries every leaf's first preference, then every second one, and so on.
   void assign_preferred_workers(double max_time) {
     for (std::size_t choice = 0, tried_count = 1; std::exchange(tried_count, 0) > 0; ++choice) {
@@ -145,12 +160,15 @@ class AssignmentBuilder {
 
 std::optional<Assignment> assign_leaves(std::span<const LeafDemand> leaves,
                                         std::span<const WorkerCapacity> workers) {
-  auto free_assignment = AssignmentBuilder(leaves, workers).assign_remaining_leaves();
+  AssignmentBuilder builder(leaves, workers);
+  if (!builder.assign_required_workers()) {
+    return std::nullopt;
+  }
+  auto free_assignment = AssignmentBuilder(builder).assign_remaining_leaves();
   if (!free_assignment) {
     return std::nullopt;
   }
   const double max_time = kPreferenceTolerance * free_assignment->makespan;
-  AssignmentBuilder builder(leaves, workers);
   builder.assign_preferred_workers(max_time);
   auto preferred_assignment = builder.assign_remaining_leaves();
   const bool is_acceptable = preferred_assignment && preferred_assignment->makespan <= max_time;

@@ -15,6 +15,7 @@ struct LeafDemand {
   // Workers that would need no transfer to own the leaf, best first. kNoWorker lets the other
   // leaves choose first.
   std::vector<std::uint32_t> preferred_workers;
+  std::uint32_t required_worker = kNoWorker;  // No other may own the leaf.
 };
 
 struct WorkerCapacity {

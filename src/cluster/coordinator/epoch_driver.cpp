@@ -105,20 +105,55 @@ void EpochDriver::keep_leaves(Plan& plan) const {
   }
   std::vector<std::uint8_t> kept_leaves(plan.leaf_owners.size());
   for (std::uint32_t leaf = 0; leaf < kept_leaves.size(); ++leaf) {
-    const WorkerRecord& owner = get_owner_worker(plan_.leaf_owners[leaf]);
-    const std::uint64_t id = owner.description.id;
-    // Until a checkpoint, an owner may still be replaying a leaf that it has not kept before.
+    const std::uint64_t id = get_owner_worker(plan_.leaf_owners[leaf]).description.id;
     const bool has_caught_up = plan_.kept_leaves.empty() || plan_.keeps_leaf(leaf);
     kept_leaves[leaf] = static_cast<std::uint8_t>(
-        id == plan.members[plan.get_owner(plan.leaf_owners[leaf]).member].id &&
-        !lost_worker_ids_.contains(id) && has_caught_up &&
-        owner.progress.first_logged_round <= plan_.replay_point.round);
+        id == plan.members[plan.get_owner(plan.leaf_owners[leaf]).member].id && has_caught_up &&
+        has_leaf_log(plan_.leaf_owners[leaf]));
   }
   if (std::ranges::count(kept_leaves, 1) != 0) {
     plan.continued_epoch = plan_.epoch;
     plan.kept_leaves = std::move(kept_leaves);
     plan.replay_point = plan_.replay_point;
+    select_log_sources(plan);
   }
+}
+
+bool EpochDriver::has_leaf_log(std::uint32_t rank) const {
+  const WorkerRecord& owner = get_owner_worker(rank);
+  // Until its first report, an owner that has continued its log still has it.
+  return !lost_worker_ids_.contains(owner.description.id) &&
+         (owner.progress.round_count == 0
+              ? plan_.keeps_any_leaf(rank)
+              : owner.progress.first_logged_round <= plan_.replay_point.round);
+}
+
+void EpochDriver::select_log_sources(Plan& plan) const {
+  // The leaves of an unfinished catch-up have no complete log, and a lone owner has no barrier.
+  if (catch_up_start_time_ || plan.routing.owner_count == 1 ||
+      std::ranges::count(plan.kept_leaves, 0) == 0) {
+    return;
+  }
+  std::vector<std::uint32_t> sources;  // By rank in the current plan.
+  for (std::uint32_t rank = 0; rank < plan_.routing.owner_count; ++rank) {
+    const auto member =
+        std::ranges::find(plan.members, get_owner_worker(rank).description.id, &PlanMember::id);
+    sources.push_back(member != plan.members.end() && has_leaf_log(rank)
+                          ? static_cast<std::uint32_t>(member - plan.members.begin())
+                          : Plan::kNoMember);
+  }
+  // A mirror replaces a missing log only as the input of that owner's own leaves.
+  if (const auto missing_source = std::ranges::find(sources, Plan::kNoMember);
+      missing_source != sources.end()) {
+    const auto rank = static_cast<std::uint32_t>(missing_source - sources.begin());
+    if (!plan_.mirrors_logs ||
+        std::ranges::count(plan.kept_leaves, 0) != std::ranges::count(plan_.leaf_owners, rank)) {
+      return;
+    }
+    plan.mirror_source = sources[plan_.get_mirror_rank(rank)];
+    sources.erase(missing_source);
+  }
+  plan.log_sources = std::move(sources);
 }
 
 void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
@@ -344,8 +379,10 @@ void EpochDriver::handle_body(const Replica& replica, const WorkerProgress& prog
   if (replica.rank == 0) {
     directives_.handle_progress(progress.round);
     if (catch_up_start_time_ && progress.round_count != 0 && progress.is_catching_up == 0) {
-      log_event(fmt::format("the other leaves have caught up after {:.2f} s",
-                            Seconds(Clock::now() - *catch_up_start_time_).count()));
+      log_event(fmt::format(
+          "the other leaves have caught up after {:.2f} s; {} rounds needed no barrier",
+          Seconds(Clock::now() - *catch_up_start_time_).count(), progress.skipped_round_count));
+      std::ranges::fill(plan_.kept_leaves, 1);
       catch_up_start_time_.reset();
     }
   }
@@ -418,7 +455,6 @@ void EpochDriver::handle_body(const Replica& replica, CheckpointSaved report) {
   plan_.checkpoint = checkpoint;
   plan_.image_holders.assign(plan_.leaf_owners.size(), {});
   plan_.replay_point = outcome->replay_point;
-  std::ranges::fill(plan_.kept_leaves, 1);
   std::erase_if(plan_.directives, [this](const IssuedDirective& issued) {
     return issued.round < plan_.replay_point.round;
   });

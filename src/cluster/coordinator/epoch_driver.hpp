@@ -71,6 +71,11 @@ class EpochDriver {
   void end_epoch(bool is_state_sound = false);
   // Lets the owners keep the leaves that `plan` does not move, where they can.
   void keep_leaves(Plan& plan) const;
+  // Whether the owner of `rank` in the current plan still has its leaves, and their log since the
+  // checkpoint.
+  [[nodiscard]] bool has_leaf_log(std::uint32_t rank) const;
+  // Sets Plan::log_sources, if the logs hold all input of the leaves that `plan` does not keep.
+  void select_log_sources(Plan& plan) const;
   void measure_speeds();
   void judge_failed_links(Clock::time_point now);
   void add_failed_link(std::uint32_t member, std::uint32_t peer_member,

@@ -217,6 +217,16 @@ bool Planner::can_log_leaves(const Plan& plan) const {
          (policy_.has_memory_for_logs && !plan.has_one_machine());
 }
 
+bool Planner::needs_log_mirrors(const Plan& plan) const {
+  // With more lost leaves for each surviving thread, the owners are so few that the mirrors would
+  // add a large share to their traffic. A lone survivor has no barrier.
+  constexpr std::size_t kMaxLostLeavesPerThread = 2;
+  const std::uint32_t owner_count = plan.routing.owner_count;
+  return owner_count > 2 && plan.leaf_owners.size() <= kMaxLostLeavesPerThread *
+                                                           count_owner_threads(plan) *
+                                                           (owner_count - 1);
+}
+
 bool Planner::has_replay_spare(const Plan& plan) const {
   if (plan.members.size() == plan.routing.get_rank_count()) {
     return false;
@@ -275,8 +285,24 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   for (std::size_t leaf = 0; leaf < holders.size(); ++leaf) {
     std::ranges::copy(holders[leaf], std::back_inserter(leaves[leaf].preferred_workers));
   }
-  std::optional<Assignment> assignment =
-      assign_leaves_with_spares(leaves, subtract_memory_margin(compute_capacities(workers)));
+  const std::vector<WorkerCapacity> safe_capacities =
+      subtract_memory_margin(compute_capacities(workers));
+  std::optional<Assignment> assignment;
+  // No log has a lost owner's batches for the survivors' leaves, so moving one of those would put
+  // the whole catch-up at the barrier. A leaf's logged input is larger than its image, so the lost
+  // leaves do not gather at their images' holder either.
+  if (previous_plan.mirrors_logs &&
+      std::ranges::count(std::span(previous_order).first(previous_plan.routing.owner_count),
+                         kNoIndex) == 1) {
+    std::vector<LeafDemand> pinned_leaves = demand_.leaves;
+    for (std::size_t leaf = 0; leaf < pinned_leaves.size(); ++leaf) {
+      pinned_leaves[leaf].required_worker = previous_order[previous_plan.leaf_owners[leaf]];
+    }
+    assignment = assign_leaves_with_spares(pinned_leaves, safe_capacities);
+  }
+  if (!assignment) {
+    assignment = assign_leaves_with_spares(leaves, safe_capacities);
+  }
   // A run may start without the margin. Survivors that used it would run out of memory in turn.
   if (!assignment && workers.size() >= previous_plan.routing.owner_count) {
     assignment = assign_leaves_with_spares(leaves, compute_capacities(workers));

@@ -78,6 +78,8 @@ class Planner {
 
   // Whether the owners of `plan` may keep logs of their leaves.
   [[nodiscard]] bool can_log_leaves(const Plan& plan) const;
+  // Whether the barrier, and not the computing, would dominate the replay of a lost owner's leaves.
+  [[nodiscard]] bool needs_log_mirrors(const Plan& plan) const;
   // Whether a member without a rank, rather than the survivors, should replay a lost owner.
   [[nodiscard]] bool has_replay_spare(const Plan& plan) const;
 

@@ -48,6 +48,7 @@ void ReplicaSet::start_epoch() {
   plan_.recovers_locally =
       can_replay && planner_.has_replay_spare(plan_) && plan_.continued_epoch == 0;
   plan_.logs_leaves = can_replay && !plan_.recovers_locally && planner_.can_log_leaves(plan_);
+  plan_.mirrors_logs = plan_.logs_leaves && planner_.needs_log_mirrors(plan_);
   runs_live_replicas_ = plan_.recovers_locally && mode == RecoveryMode::kReplicas;
 
   member_indices_.clear();
@@ -240,8 +241,11 @@ std::vector<std::uint64_t> ReplicaSet::list_abandoned_owners(Clock::time_point n
     const WorkerRecord& worker = get_worker(replica.member);
     const Milliseconds timeout =
         std::max(plan_.members[replica.member].liveness.timeout, kMinAbandonTimeout);
-    // A worker reports four times in a timeout, and its neighbors suspect it after an eighth.
-    if (now >= state.suspicion_time + timeout / 8 && now >= worker.last_report_time + timeout / 3) {
+    // A worker reports four times in a timeout, and at once when it is suspected, which its
+    // neighbors do after an eighth.
+    if (now >= state.suspicion_time + timeout / 16 &&
+        (worker.last_report_time < state.suspicion_time ||
+         now >= worker.last_report_time + timeout / 3)) {
       ids.push_back(worker.description.id);
     }
   }

@@ -1,6 +1,7 @@
 #include "cluster/exchange/leaf_log.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "base/parallel.hpp"
@@ -80,12 +81,12 @@ void LeafLog::add_output(std::uint32_t leaf, std::uint64_t round, const engine::
 }
 
 bool LeafLog::add_merged_status(std::uint64_t round, const engine::RoundStatus& status) {
-  const std::uint64_t checksum = compute_checksum(std::as_bytes(std::span(&status, 1)));
-  if (round - first_round_ == status_checksums_.size()) {
-    status_checksums_.push_back(checksum);
-    size_ += sizeof(checksum);
+  if (round - first_round_ == merged_statuses_.size()) {
+    merged_statuses_.push_back(status);
+    size_ += sizeof(status);
   }
-  return status_checksums_.at(round - first_round_) == checksum;
+  return std::ranges::equal(std::as_bytes(std::span(&get_merged_status(round), 1)),
+                            std::as_bytes(std::span(&status, 1)));
 }
 
 engine::RoundStatus LeafLog::replay_leaf(
@@ -103,6 +104,30 @@ engine::RoundStatus LeafLog::replay_leaf(
   return status;
 }
 
+std::vector<LoggedParcel> LeafLog::collect_parcels(
+    std::uint64_t first_round, std::uint64_t end_round,
+    std::span<const std::uint8_t> is_destination) const {
+  std::vector<std::uint32_t> leaf_indices(is_destination.size());
+  std::iota(leaf_indices.begin(), leaf_indices.end(), 0);
+  ParcelWriter writer(leaf_indices, static_cast<std::uint32_t>(leaf_indices.size()));
+  std::vector<LoggedParcel> parcels;
+  for (std::uint64_t round = first_round; round < end_round; ++round) {
+    for (const auto& [source, entries] : leaves_) {
+      const auto is_collected = [&, source = source](std::uint32_t leaf) {
+        return is_destination[leaf] != 0 && leaf != source;
+      };
+      replay_leaf(source, round, [&](EncodedBatches batches) {
+        writer.add_batches(batches, std::cref(is_collected), SIZE_MAX);
+      });
+    }
+    for (const Parcel& parcel : writer.take_parcels()) {
+      parcels.push_back(
+          {round, parcel.destination, {parcel.contents.begin(), parcel.contents.end()}});
+    }
+  }
+  return parcels;
+}
+
 void LeafLog::drop_rounds_before(std::uint64_t round) {
   if (round <= first_round_) {
     return;
@@ -114,9 +139,9 @@ void LeafLog::drop_rounds_before(std::uint64_t round) {
   }
   release_segments_before(round);
   for (; first_round_ < round; ++first_round_) {
-    SPRAY_CHECK(!status_checksums_.empty());
-    status_checksums_.pop_front();
-    size_ -= sizeof(std::uint64_t);
+    SPRAY_CHECK(!merged_statuses_.empty());
+    merged_statuses_.pop_front();
+    size_ -= sizeof(engine::RoundStatus);
   }
 }
 
@@ -129,7 +154,7 @@ void LeafLog::drop_leaf(std::uint32_t leaf) {
 void LeafLog::drop_all_rounds() {
   leaves_.clear();
   release_segments_before(kNoRound);
-  status_checksums_.clear();
+  merged_statuses_.clear();
   first_round_ = kNoRound;
   size_ = 0;
 }

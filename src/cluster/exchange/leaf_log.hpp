@@ -13,6 +13,18 @@
 
 namespace spray::cluster {
 
+// Batches that were sent to `leaf` in `round`, in the format of a Parcel.
+struct LoggedParcel {
+  std::uint64_t round = 0;
+  std::uint32_t leaf = 0;
+  Bytes contents;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(round, leaf, contents);
+  }
+};
+
 // What each of an owner's leaves has sent and reported in every round since a checkpoint. With it,
 // the owner repeats its part in those rounds without running the leaves.
 class LeafLog {
@@ -23,6 +35,7 @@ class LeafLog {
   [[nodiscard]] std::uint64_t get_first_round() const { return first_round_; }
   [[nodiscard]] bool is_recording() const { return first_round_ != kNoRound; }
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
+  [[nodiscard]] std::size_t get_leaf_count() const { return leaves_.size(); }
 
   // Provides `size` bytes for later rounds, and touches them on `thread_count` threads. The log
   // reuses its memory, so no round then waits for a first touch: see cluster/system/heap.hpp.
@@ -38,10 +51,19 @@ class LeafLog {
                   EncodedBatches batches);
   // Of all leaves of the run. Returns false if the log has another one for `round`.
   [[nodiscard]] bool add_merged_status(std::uint64_t round, const engine::RoundStatus& status);
+  [[nodiscard]] const engine::RoundStatus& get_merged_status(std::uint64_t round) const {
+    return merged_statuses_.at(round - first_round_);
+  }
 
   // Returns the part of `leaf` in the status of `round`, and passes its batches to `send_batches`.
   engine::RoundStatus replay_leaf(std::uint32_t leaf, std::uint64_t round,
                                   const std::function<void(EncodedBatches)>& send_batches) const;
+
+  // Returns, by round, the batches of [first_round, end_round) for each leaf whose element of
+  // `is_destination` is not 0. Leaves out those that a leaf has sent to itself.
+  [[nodiscard]] std::vector<LoggedParcel> collect_parcels(
+      std::uint64_t first_round, std::uint64_t end_round,
+      std::span<const std::uint8_t> is_destination) const;
 
   // `round` must start an interval.
   void drop_rounds_before(std::uint64_t round);
@@ -73,7 +95,7 @@ class LeafLog {
 
   std::map<std::uint32_t, std::deque<Entry>> leaves_;  // By leaf, then round.
   std::uint64_t first_round_ = kNoRound;
-  std::deque<std::uint64_t> status_checksums_;  // By round, from `first_round_`.
+  std::deque<engine::RoundStatus> merged_statuses_;  // By round, from `first_round_`.
   std::mutex segment_mutex_;
   std::deque<Segment> segments_;
   std::vector<Segment> free_segments_;

@@ -185,7 +185,8 @@ struct RemoveReplica {
   std::uint32_t replica = 0;
 };
 
-// The worker is lost or silent: for the rest of the epoch it is asked for images last.
+// The worker is lost or silent: for the rest of the epoch it is asked for images last, and no
+// replay waits for its log. That worker itself answers with a WorkerProgress.
 struct AvoidHolder {
   std::uint64_t worker_id = 0;
 };
@@ -331,6 +332,7 @@ struct WorkerProgress {
   std::uint64_t is_waiting = 0;  // For the result of a round, or for the commit of a step.
   std::uint64_t first_logged_round = UINT64_MAX;  // Of its LeafLog.
   std::uint64_t is_catching_up = 0;               // Some owner's kept leaves are ahead of `round`.
+  std::uint64_t skipped_round_count = 0;          // Of that catch-up, which needed no barrier.
   double setup_seconds = 0.0;  // Before the first round: creating or restoring the leaves.
   double elapsed_seconds = 0.0;
   double compute_seconds = 0.0;

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "cluster/checkpoint/checkpoint_store.hpp"
+#include "cluster/exchange/leaf_log.hpp"
 #include "cluster/protocol/plan.hpp"
 
 namespace spray::cluster {
@@ -44,7 +45,39 @@ struct FetchImage {
   ImageId id;
 };
 
+// Extends the receiver's copy of the batches between the sender's own leaves, which no other log
+// has. Every later message on the connection is another one. There is no reply.
+struct ExtendMirror {
+  std::uint64_t epoch = 0;
+  std::uint64_t leaf_count = 0;  // Of the sender.
+  // With `parcels`, the receiver has every round in [first_round, end_round).
+  std::uint64_t first_round = 0;
+  std::uint64_t end_round = 0;
+  std::vector<LoggedParcel> parcels;  // By round.
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(epoch, leaf_count, first_round, end_round, parcels);
+  }
+};
+
+// From each of Plan::log_sources to each owner that restores leaves: what the source's logs hold
+// for those leaves, from the checkpoint to `end_round`. There is no reply.
+struct ReplayInput {
+  std::uint64_t epoch = 0;
+  std::uint32_t source = 0;             // A member.
+  std::uint64_t source_leaf_count = 0;  // The leaves whose batches these are; 0 without a log.
+  std::uint64_t end_round = 0;
+  std::vector<engine::RoundStatus> merged_statuses{};  // By round. Only from the first source.
+  std::vector<LoggedParcel> parcels{};
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(epoch, source, source_leaf_count, end_round, merged_statuses, parcels);
+  }
+};
+
 // The first message on a connection to a worker.
-using PeerRequest = std::variant<OpenLink, StoreImage, FetchImage>;
+using PeerRequest = std::variant<OpenLink, StoreImage, FetchImage, ExtendMirror, ReplayInput>;
 
 }  // namespace spray::cluster

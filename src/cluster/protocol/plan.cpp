@@ -142,6 +142,8 @@ void Plan::validate_roles() const {
   for (const Replica& replica : replicas) {
     SPRAY_CHECK(replica.rank < routing.get_rank_count() && replica.member < members.size());
   }
+  SPRAY_CHECK(log_sources.empty() || (std::ranges::max(log_sources) < members.size() &&
+                                      kept_leaves.size() == leaf_owners.size()));
 }
 
 void Plan::validate_shape(std::uint32_t leaf_count) const {

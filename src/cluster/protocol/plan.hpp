@@ -118,6 +118,8 @@ enum class PipeliningMode : std::uint8_t {
 // Who does what in one epoch: an attempt to run from a checkpoint to the end with a fixed division
 // of the leaves among ranks. The replicas of a rank may change while it runs.
 struct Plan {
+  static constexpr std::uint32_t kNoMember = UINT32_MAX;
+
   std::uint64_t epoch = 0;  // Drawn at random, so unique across runs and coordinators.
   // 0 at the start of the epoch. Each later revision gives one worker a new role.
   std::uint32_t revision = 0;
@@ -139,9 +141,14 @@ struct Plan {
   bool serves_clients = false;
   bool recovers_locally = false;  // Replicas log their messages.
   bool logs_leaves = false;       // Otherwise, owners log their leaves' output: see OwnerState.
+  bool mirrors_logs = false;      // Each owner also sends ExtendMirror to get_mirror_rank.
   // If not 0, the owners continue `kept_leaves` from their state in that epoch.
   std::uint64_t continued_epoch = 0;
   std::vector<std::uint8_t> kept_leaves;  // By leaf; empty without `continued_epoch`.
+  // The members whose logs of `continued_epoch` hold all input of the other leaves, which then need
+  // no barrier to catch up: see LeafReplay. Empty if some input is in no log.
+  std::vector<std::uint32_t> log_sources;
+  std::uint32_t mirror_source = kNoMember;  // The one of those that also sends its mirror.
   PipeliningMode pipelining_mode = PipeliningMode::kAuto;
   bool prefers_pipelining = false;  // For kAuto: the choice of the previous epoch.
 
@@ -149,6 +156,9 @@ struct Plan {
     return !kept_leaves.empty() && kept_leaves[leaf] != 0;
   }
   [[nodiscard]] bool keeps_any_leaf(std::uint32_t rank) const;
+  [[nodiscard]] std::uint32_t get_mirror_rank(std::uint32_t rank) const {
+    return (rank + 1) % routing.owner_count;
+  }
 
   // Whether replicas report silent neighbors.
   [[nodiscard]] bool reports_silence() const { return recovers_locally || logs_leaves; }
@@ -190,8 +200,9 @@ struct Plan {
   void visit_state(Archive& archive) {
     archive(epoch, revision, run_id, members, replicas, routing, leaf_owners, checkpoint,
             image_holders, replay_point, directives, injected_faults, committed_step_count,
-            min_step_start, serves_clients, recovers_locally, logs_leaves, continued_epoch,
-            kept_leaves, pipelining_mode, prefers_pipelining);
+            min_step_start, serves_clients, recovers_locally, logs_leaves, mirrors_logs,
+            continued_epoch, kept_leaves, log_sources, mirror_source, pipelining_mode,
+            prefers_pipelining);
   }
 };
 

@@ -6,6 +6,7 @@
 
 #include "cluster/exchange/exchange.hpp"
 #include "cluster/protocol/control_messages.hpp"
+#include "cluster/protocol/peer_messages.hpp"
 #include "net/channel/mailbox.hpp"
 
 namespace spray::cluster {
@@ -20,8 +21,11 @@ struct OwnerContext {
   std::function<void(RoundData)> submit_round;
   std::function<void(RoundData)> submit_first_halves;           // On any of the engine's threads.
   std::function<void(const WorkerProgress&)> publish_progress;  // After each round.
-  std::atomic<std::uint64_t> leading_round = 0;                 // See MeshHandlers.
-  std::atomic<std::uint64_t> first_needed_round = 0;            // Of the last checkpoint.
+  std::function<void(ExtendMirror)> extend_mirror;              // See LogService for these two.
+  std::function<std::vector<ReplayInput>(const std::stop_token&)> wait_for_replay_inputs;
+  std::atomic<std::uint64_t> replayed_round_count = 0;  // Summed over the leaves of a LeafReplay.
+  std::atomic<std::uint64_t> leading_round = 0;         // See MeshHandlers.
+  std::atomic<std::uint64_t> first_needed_round = 0;    // Of the last checkpoint.
   Mailbox<RoundData> round_results;
   Mailbox<RoundData> first_half_results;  // Call wake_pipeline after a push.
   Mailbox<Bytes> directives;              // Rank 0 only.

@@ -1,12 +1,16 @@
 #include "cluster/worker/owner_loop.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "base/parallel.hpp"
 #include "base/timing_trace.hpp"
 #include "cluster/protocol/leaf_result.hpp"
+#include "net/channel/log.hpp"
 #include "scenario/limits.hpp"
 #include "sim/engine/estimate.hpp"
 #include "sim/engine/simulation.hpp"
@@ -30,13 +34,16 @@ struct RoundSummary {
   std::uint64_t min_history_checksum = UINT64_MAX;
   std::uint64_t max_history_checksum = 0;
   std::uint64_t live_round = 0;  // The highest OwnerState::next_round.
+  // Of LeafReplay::get_end_round, in the exchange that follows the replays.
+  std::uint64_t min_replayed_round = UINT64_MAX;
+  std::uint64_t max_replayed_round = 0;
   SharingSummary sharing;
   bool pipelines_window = false;  // Of the round after the next.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(status, clients, directives, emitted_count, min_history_checksum, max_history_checksum,
-            live_round, sharing, pipelines_window);
+            live_round, min_replayed_round, max_replayed_round, sharing, pipelines_window);
   }
 };
 
@@ -77,6 +84,8 @@ Bytes merge_round_summaries(const std::vector<Bytes>& summaries) {
     merged.max_history_checksum =
         std::max(merged.max_history_checksum, summary.max_history_checksum);
     merged.live_round = std::max(merged.live_round, summary.live_round);
+    merged.min_replayed_round = std::min(merged.min_replayed_round, summary.min_replayed_round);
+    merged.max_replayed_round = std::max(merged.max_replayed_round, summary.max_replayed_round);
   }
   return serialize_values(merged);
 }
@@ -118,10 +127,9 @@ void OwnerLoop::create_partition(engine::LeafMap adopted_leaves) {
 }
 
 bool OwnerLoop::run_rounds() {
-  if (plan_.checkpoint.sequence != 0 && !restore_checkpoint()) {
-    return false;
+  if (!restore_checkpoint() || (!plan_.log_sources.empty() && !skip_logged_rounds())) {
+    return !state_.kept_leaves.empty();
   }
-  start_log_interval();
   progress_.setup_seconds = get_seconds_since(start_time_);
   restart_progress();
   if (plan_.serves_clients) {
@@ -193,6 +201,11 @@ void OwnerLoop::limit_log() {
 }
 
 bool OwnerLoop::restore_checkpoint() {
+  if (plan_.checkpoint.sequence == 0) {
+    start_log_interval();
+    return true;
+  }
+  const TimingSpan span("restore");
   deserialize_values(plan_.checkpoint.controller_state, controller_);
   std::atomic<bool> has_failed = false;
   run_in_parallel(leaves_.size(), context_.thread_count, [&](std::size_t index) {
@@ -213,7 +226,81 @@ bool OwnerLoop::restore_checkpoint() {
       context_.send_report(RestoreFailed{leaf, unreachable_holders});
     }
   });
+  start_log_interval();
   return !has_failed && !stop_token_.stop_requested();
+}
+
+bool OwnerLoop::skip_logged_rounds() {
+  RoundSummary summary;
+  summary.live_round = state_.next_round;
+  std::optional<LeafReplay> replay;
+  std::vector<Parcel> last_parcels;
+  if (!leaves_.empty()) {
+    const double restore_seconds = get_seconds_since(start_time_);
+    replay.emplace(plan_, model_, controller_, context_.wait_for_replay_inputs(stop_token_));
+    const double input_seconds = get_seconds_since(start_time_);
+    last_parcels = replay_leaves(*replay);
+    if (stop_token_.stop_requested()) {
+      return false;
+    }
+    summary.min_replayed_round = summary.max_replayed_round = replay->get_end_round();
+    log_event(fmt::format(
+        "{} leaves were restored after {:.2f} s, had their input after {:.2f} s, and had replayed "
+        "{} rounds after {:.2f} s",
+        leaves_.size(), restore_seconds, input_seconds, replay->get_end_round() - progress_.round,
+        get_seconds_since(start_time_)));
+  }
+  const std::optional<RoundData> result = exchange_data({serialize_values(summary), {}});
+  if (!result) {
+    return false;
+  }
+  deserialize_values(result->summary, summary);
+  live_round_ = summary.live_round;
+  if (summary.min_replayed_round != summary.max_replayed_round) {
+    // An input has not reached every owner, so all rounds run at the barrier.
+    if (!replay || replay->get_end_round() == progress_.round) {
+      return true;
+    }
+    for (const std::uint32_t leaf : leaves_) {
+      state_.log.drop_leaf(leaf);
+    }
+    partition_.reset();
+    create_partition({});
+    return restore_checkpoint();
+  }
+  progress_.skipped_round_count = summary.min_replayed_round - progress_.round;
+  for (; progress_.round < summary.min_replayed_round; ++progress_.round) {
+    const engine::RoundStatus& status = replay ? replay->get_merged_status(progress_.round)
+                                               : state_.log.get_merged_status(progress_.round);
+    if (state_.log.is_recording() && !state_.log.add_merged_status(progress_.round, status)) {
+      context_.send_report(HistoryDiverged{progress_.round});
+      return false;
+    }
+    std::ignore = controller_.plan_round();
+    controller_.handle_status(status);
+  }
+  for (const std::uint32_t leaf : parcel_reader_.set_parcels(std::move(last_parcels))) {
+    partition_->expect_inbound(leaf);
+  }
+  return true;
+}
+
+std::vector<Parcel> OwnerLoop::replay_leaves(LeafReplay& replay) {
+  if (replay.get_end_round() == progress_.round) {
+    return {};
+  }
+  const TimingSpan span("replay");
+  engine::LeafMap leaves = partition_->release_leaves();
+  std::vector<Parcel> last_parcels = replay.run_leaves(
+      leaves, context_.thread_count,
+      [this](std::uint32_t leaf, std::uint64_t round, const engine::RoundStatus& status,
+             EncodedBatches batches) {
+        log_output(leaf, round, status, batches);
+        ++context_.replayed_round_count;
+      },
+      stop_token_);
+  create_partition(std::move(leaves));
+  return last_parcels;
 }
 
 engine::RoundStatus OwnerLoop::run_leaves(const engine::RoundCommand& command) {
@@ -279,7 +366,7 @@ engine::RoundStatus OwnerLoop::run_halves(const engine::RoundCommand& command) {
                          [this](std::uint32_t leaf, const engine::RoundStatus& status,
                                 EncodedBatches batches, EncodedBatches unsent_batches) {
                            send_batches(unsent_batches, /*is_local_delivered=*/false);
-                           log_output(leaf, status, batches);
+                           log_output(leaf, progress_.round, status, batches);
                          }});
   }
   return pipeline_->run_window({.start_time = command.time,
@@ -416,7 +503,7 @@ std::optional<std::vector<Bytes>> OwnerLoop::issue_directives() {
     return std::vector<Bytes>{issued->directive};
   }
   const bool is_round_decided =
-      is_replaying_ || progress_.round < context_.leading_round ||
+      is_replaying_ || (plan_.recovers_locally && progress_.round < context_.leading_round) ||
       (!plan_.directives.empty() && progress_.round < plan_.directives.back().round);
   if (is_round_decided) {
     return std::vector<Bytes>{};
@@ -448,14 +535,14 @@ void OwnerLoop::pack_batches(const engine::LeafOutput& output) {
   const EncodedBatches batches =
       encode_batches(model_, is_logged ? output.batches : output.remote_batches, shared_memory_);
   send_batches(batches, /*is_local_delivered=*/true);
-  log_output(output.leaf, output.status, batches);
+  log_output(output.leaf, progress_.round, output.status, batches);
   packing_ticks_ += (Clock::now() - start_time).count();
 }
 
-void OwnerLoop::log_output(std::uint32_t leaf, const engine::RoundStatus& status,
-                           EncodedBatches batches) {
+void OwnerLoop::log_output(std::uint32_t leaf, std::uint64_t round,
+                           const engine::RoundStatus& status, EncodedBatches batches) {
   if (state_.log.is_recording() && plan_.logs_leaves) {
-    state_.log.add_output(leaf, progress_.round, status, batches);
+    state_.log.add_output(leaf, round, status, batches);
   }
 }
 
@@ -575,6 +662,11 @@ std::optional<RoundData> OwnerLoop::exchange_data(RoundData data) {
       data.parcels, std::back_inserter(own_data.parcels),
       [this](const Parcel& parcel) { return parcel.destination == context_.replica.rank; });
   context_.submit_round(std::move(data));
+  if (plan_.mirrors_logs && progress_.round >= live_round_) {
+    if (auto message = mirror_writer_.poll_message(state_.log, progress_.round, Clock::now())) {
+      context_.extend_mirror(std::move(*message));
+    }
+  }
   while (checkpoint_writer_ && checkpoint_writer_->compress_slice() &&
          context_.round_results.is_empty()) {
     std::this_thread::yield();
@@ -625,6 +717,7 @@ void OwnerLoop::restart_progress() {
   progress_ = {.round_count = progress_.round_count == 0 ? 0U : 1U,
                .round = progress_.round,
                .history_checksum = progress_.history_checksum,
+               .skipped_round_count = progress_.skipped_round_count,
                .setup_seconds = progress_.setup_seconds};
   start_time_ = Clock::now();
   initial_data_packet_count_ = controller_.get_status().packets.delivered_data;

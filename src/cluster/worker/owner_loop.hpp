@@ -10,6 +10,8 @@
 #include "cluster/worker/attached_nics.hpp"
 #include "cluster/worker/checkpoint_writer.hpp"
 #include "cluster/worker/image_service.hpp"
+#include "cluster/worker/leaf_replay.hpp"
+#include "cluster/worker/mirror_writer.hpp"
 #include "cluster/worker/owner_context.hpp"
 #include "cluster/worker/owner_state.hpp"
 #include "cluster/worker/pipelining_selector.hpp"
@@ -38,8 +40,12 @@ class OwnerLoop {
   enum class RoundOutcome : std::uint8_t { kFinished, kStopped, kDiverged };
 
   void create_partition(engine::LeafMap adopted_leaves);
-  // Returns false if the epoch cannot continue.
+  // These return false if the epoch cannot continue.
   bool restore_checkpoint();
+  // Takes the restored leaves through the rounds whose input is logged, and all owners past them.
+  bool skip_logged_rounds();
+  // Returns the leaves' input of the last round.
+  std::vector<Parcel> replay_leaves(LeafReplay& replay);
   RoundOutcome run_round(const engine::RoundCommand& command);
   // Runs the partition, and replays the log of the kept leaves.
   engine::RoundStatus run_leaves(const engine::RoundCommand& command);
@@ -68,7 +74,8 @@ class OwnerLoop {
   // part of the last checkpoint meanwhile.
   std::optional<RoundData> exchange_data(RoundData data);
   void pack_batches(const engine::LeafOutput& output);
-  void log_output(std::uint32_t leaf, const engine::RoundStatus& status, EncodedBatches batches);
+  void log_output(std::uint32_t leaf, std::uint64_t round, const engine::RoundStatus& status,
+                  EncodedBatches batches);
   // `is_local_delivered`: the partition has delivered the batches for its own leaves.
   void send_batches(EncodedBatches batches, bool is_local_delivered);
   std::span<const engine::Batch* const> unpack_batches(std::uint32_t leaf, std::uint32_t thread);
@@ -108,6 +115,7 @@ class OwnerLoop {
   bool is_replaying_;
   std::uint64_t initial_data_packet_count_ = 0;
   std::optional<CheckpointWriter> checkpoint_writer_;
+  MirrorWriter mirror_writer_{plan_, context_.replica.rank};
 
   bool pipelines_window_ = false;       // If this round is a window.
   bool pipelines_next_window_ = false;  // If the next one is.

@@ -1,7 +1,5 @@
 #include "cluster/worker/owner_state.hpp"
 
-#include <utility>
-
 namespace spray::cluster {
 namespace {
 
@@ -18,12 +16,16 @@ OwnerState::OwnerState(const Scenario& scenario, const Plan& plan)
       injected_fault_count(plan.injected_faults.size()),
       first_halves(model.topology.get_leaf_count()) {}
 
+bool OwnerState::has_log_for(const Plan& plan) const {
+  return epoch == plan.continued_epoch && injected_fault_count == plan.injected_faults.size() &&
+         log.get_first_round() <= plan.replay_point.round && next_round > plan.replay_point.round;
+}
+
 bool OwnerState::continue_in_epoch(const Plan& plan, std::uint32_t rank) {
-  if (std::exchange(epoch, plan.epoch) != plan.continued_epoch ||
-      injected_fault_count != plan.injected_faults.size() ||
-      log.get_first_round() > plan.replay_point.round || next_round <= plan.replay_point.round) {
+  if (!has_log_for(plan)) {
     return false;
   }
+  epoch = plan.epoch;
   log.drop_rounds_before(plan.replay_point.round);
   const auto is_kept = [&](std::uint32_t leaf) {
     return plan.leaf_owners[leaf] == rank && plan.keeps_leaf(leaf);

@@ -21,8 +21,12 @@ struct OwnerState {
   // For an owner that keeps no leaf. `scenario` lacks the plan's injected faults.
   OwnerState(const Scenario& scenario, const Plan& plan);
 
+  // Whether this is the state that `plan` continues, with its faults and with a log of at least one
+  // round since its checkpoint.
+  [[nodiscard]] bool has_log_for(const Plan& plan) const;
+
   // Reduces the state of the previous epoch to the leaves that `plan` keeps on `rank`. Returns
-  // false if it lacks one, or a round since the checkpoint, or has other faults.
+  // false if it lacks one, or the log.
   [[nodiscard]] bool continue_in_epoch(const Plan& plan, std::uint32_t rank);
 
   // Whether the log stands in for the kept leaves in `round`.

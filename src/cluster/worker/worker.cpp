@@ -55,6 +55,7 @@ class Worker {
         network_(make_credentials(options.secret), has_free_memory,
                  count_socket_threads(options.thread_count)),
         images_(network_, choose_state_directory(options)),
+        logs_(network_),
         records_(choose_state_directory(options), images_,
                  compute_checksum(serialize_values(options.coordinator_addresses))),
         notifier_(std::in_place, network_, options.coordinator_addresses) {
@@ -131,6 +132,10 @@ class Worker {
       mesh->accept_link(channel, *link);
     } else if (auto* store = std::get_if<StoreImage>(&request)) {
       images_.serve_request(channel, std::move(*store));
+    } else if (auto* mirror = std::get_if<ExtendMirror>(&request)) {
+      logs_.serve_request(channel, std::move(*mirror));
+    } else if (auto* input = std::get_if<ReplayInput>(&request)) {
+      logs_.serve_request(channel, std::move(*input));
     } else {
       images_.serve_request(channel, std::get<FetchImage>(request));
     }
@@ -221,6 +226,7 @@ class Worker {
     scenario_.reset();
     epoch_.reset();
     kept_state_.reset();
+    logs_.leave_run();
     if (options_.thread_count > 1) {
       malloc_trim(0);  // The next run's threads may allocate from other arenas.
     }
@@ -286,6 +292,7 @@ class Worker {
     const auto member = std::ranges::find(plan->members, description_.id, &PlanMember::id);
     if (member == plan->members.end()) {
       kept_state_.reset();
+      logs_.leave_run();
       return;
     }
     SPRAY_CHECK(scenario_ && plan->run_id == run_id_);
@@ -308,7 +315,7 @@ class Worker {
       });
     };
     epoch_ = std::make_unique<WorkerEpoch>(
-        WorkerServices{network_, images_, steal_meter_, options_.thread_count, abort_worker,
+        WorkerServices{network_, images_, logs_, steal_meter_, options_.thread_count, abort_worker,
                        options_.hang_policy, kept_state_},
         coordinator_, scenario_, plan, static_cast<std::uint32_t>(member - plan->members.begin()));
     network_.post_task([this, mesh = epoch_->get_mesh()] { current_mesh_ = mesh; });
@@ -337,8 +344,14 @@ class Worker {
   void handle_order(DirectiveVerdict order) { forward_to_epoch(order); }
   void handle_order(StepsCommitted order) { forward_to_epoch(order); }
   void handle_order(RemoveReplica order) { forward_to_epoch(order); }
-  void handle_order(AvoidHolder order) { forward_to_epoch(order); }
   void handle_order(TruncateLog order) { forward_to_epoch(order); }
+
+  void handle_order(AvoidHolder order) {
+    forward_to_epoch(order);
+    if (order.worker_id == description_.id) {
+      epoch_->report_progress();
+    }
+  }
 
   void handle_order(ClientOrder order) {
     if (epoch_) {
@@ -356,6 +369,7 @@ class Worker {
   TaskQueue tasks_;
   Network network_;
   ImageService images_;
+  LogService logs_;
   RecordHolder records_;
   std::optional<FencingNotifier> notifier_;  // Unset only before the network stops.
   StealMeter steal_meter_;

@@ -27,6 +27,7 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
       initial_socket_seconds_(services.network.get_cpu_seconds()) {
   std::unique_ptr<OwnerState> state = std::move(services_.kept_state);
   context_->plan = std::move(plan);
+  services_.logs.start_epoch(*context_->plan, member, state.get(), services_.thread_count);
   const Replica* const replica = context_->plan->find_member_replica(member);
   // Every owner waits for a replay. Workers on loopback leave the memory to their machine's user.
   if (context_->plan->revision == 0 && context_->plan->continued_epoch == 0 &&
@@ -46,6 +47,13 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
   context_->publish_progress = [this](const WorkerProgress& progress) {
     const std::lock_guard lock(progress_mutex_);
     progress_ = progress;
+  };
+  context_->extend_mirror = std::bind_front(&LogService::extend_mirror, &services_.logs,
+                                            std::cref(*context_->plan), *replica);
+  context_->wait_for_replay_inputs = [this, member](const std::stop_token& stop_token) {
+    const Plan& epoch_plan = *context_->plan;
+    return services_.logs.wait_for_inputs(
+        epoch_plan, Clock::now() + epoch_plan.members[member].liveness.timeout, stop_token);
   };
   start_mesh();
   if (!context_->plan->routing.is_owner(replica->rank)) {
@@ -168,7 +176,8 @@ bool WorkerEpoch::awaits_other_owners() const {
 ThreadActivity WorkerEpoch::sample_activity() {
   const bool awaits_peer = awaits_other_owners() || services_.images.is_fetching();
   const std::lock_guard lock(progress_mutex_);
-  return {progress_.round_count, has_simulation_ended_ || (awaits_peer && !is_stopping_),
+  return {progress_.round_count + context_->replayed_round_count,
+          has_simulation_ended_ || (awaits_peer && !is_stopping_),
           services_.network.get_cpu_seconds()};
 }
 
@@ -196,7 +205,13 @@ void WorkerEpoch::handle_order(RemoveReplica order) {
 }
 
 void WorkerEpoch::handle_order(AvoidHolder order) const {
-  services_.images.avoid_holder(context_->plan->epoch, order.worker_id);
+  const Plan& plan = *context_->plan;
+  services_.images.avoid_holder(plan.epoch, order.worker_id);
+  for (const std::uint32_t source : plan.log_sources) {
+    if (plan.members[source].id == order.worker_id) {
+      services_.logs.cancel_input(plan.epoch, source);
+    }
+  }
 }
 
 void WorkerEpoch::handle_order(TruncateLog order) {

@@ -7,6 +7,7 @@
 
 #include "cluster/system/machine.hpp"
 #include "cluster/system/watchdog.hpp"
+#include "cluster/worker/log_service.hpp"
 #include "cluster/worker/owner_loop.hpp"
 #include "cluster/worker/peer_mesh.hpp"
 #include "cluster/worker/worker.hpp"
@@ -17,6 +18,7 @@ namespace spray::cluster {
 struct WorkerServices {
   Network& network;
   ImageService& images;
+  LogService& logs;
   StealMeter& steal_meter;
   std::uint32_t thread_count;
   // Ends this worker, on any thread, after an error that is not the simulation's own. If it

@@ -11,6 +11,7 @@ from cluster_testing import ENDLESS_OPTIONS, ClusterTestCase
 
 SEED = int(os.environ.get("SURVIVOR_SEED", 1))
 CAUGHT_UP = "the other leaves have caught up"
+CAUGHT_UP_WITHOUT_BARRIER = CAUGHT_UP + r" after \S+ s; [1-9]\d* rounds needed no barrier"
 
 
 class SlowSurvivorTest(ClusterTestCase):
@@ -30,6 +31,11 @@ class SlowSurvivorTest(ClusterTestCase):
         """With its results, every owner reports the extent of its log."""
         step_count = self.query_step_count()
         wait_until(lambda: self.query_step_count() > step_count)
+
+    def wait_for_mirrors(self) -> None:
+        """An epoch's first round opens their connections."""
+        for _ in range(5):
+            self.wait_for_step()
 
     def kill_owner(self, index: int, kept_pattern: str) -> None:
         self.workers[index].kill_process()
@@ -69,6 +75,28 @@ class SlowSurvivorTest(ClusterTestCase):
         self.workers[1].kill_process()
         self.assert_undisturbed_results(self.coordinator, 2, scenario="out/scenario.toml")
         self.assertEqual(self.coordinator.log.count("the owners keep"), 1)
+        self.assert_no_fallback()
+
+    def test_two_losses_without_a_checkpoint_are_replayed_without_the_barrier(self) -> None:
+        self.start_cluster(4, *ENDLESS_OPTIONS, "--worker-timeout=120s", interval="0s")
+        for index, kept_pattern in (1, "6"), (0, "[56]"):
+            self.wait_for_mirrors()
+            self.kill_owner(index, kept_pattern)
+            self.assertRegex(
+                self.coordinator.wait_for_log(CAUGHT_UP + ".*")[0], CAUGHT_UP_WITHOUT_BARRIER
+            )
+        self.assert_undisturbed_steps(self.coordinator, 2, further_step_count=100)
+        self.assert_no_fallback()
+
+    def test_a_second_owner_is_lost_during_a_catch_up(self) -> None:
+        self.start_cluster(4, *ENDLESS_OPTIONS, "--worker-timeout=120s", interval="0s")
+        self.wait_for_mirrors()
+        self.workers[3].send_signal(signal.SIGSTOP)  # The catch-up waits for its log.
+        self.kill_owner(1, "6")
+        self.kill_owner(3, "4")
+        self.coordinator.wait_for_log(CAUGHT_UP)
+        self.assert_undisturbed_steps(self.coordinator, 2, further_step_count=100)
+        self.assertEqual(self.coordinator.log.count(CAUGHT_UP), 1)
         self.assert_no_fallback()
 
     def test_owners_are_lost_and_return_at_random_times(self) -> None:
