@@ -54,8 +54,8 @@ bool CheckpointWriter::compress_slice() {
 }
 
 void CheckpointWriter::start_storing(std::uint32_t thread_count) {
-  // One image is in the network while another is written.
-  static constexpr std::uint32_t kMaxTransferCount = 3;
+  // A transfer waits for a handshake and two disks, and a replay repeats the rounds of that time.
+  static constexpr std::uint32_t kMaxTransferCount = DiskQueue::kMaxConcurrentTaskCount;
   const auto store_images = [this, thread_count](const std::stop_token& stop_token) {
     const TimingSpan span("store");
     report_.images.resize(leaves_.size());

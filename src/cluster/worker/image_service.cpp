@@ -32,31 +32,26 @@ void ignore_messages(const ChannelPointer& channel) {
 }  // namespace
 
 ImageService::ImageService(Network& network, const std::filesystem::path& state_directory)
-    : network_(network),
-      store_(state_directory),
-      disk_thread_([this](const std::stop_token& stop_token) {
-        while (const auto task = disk_tasks_.wait_for_value(stop_token)) {
-          (*task)();
-        }
-      }) {}
+    : network_(network), store_(state_directory) {}
 
 void ImageService::serve_request(const ChannelPointer& channel, StoreImage request) {
   ignore_messages(channel);
-  disk_tasks_.push_value([this, channel, request = std::move(request)] {
-    const std::uint8_t is_stored = store_.write_image(request.id, request.image) ? 1 : 0;
-    channel->send_message(serialize_values(is_stored));
-  });
+  disk_queue_.post_task(
+      DiskQueue::TaskKind::kImageWrite, [this, channel, request = std::move(request)] {
+        const std::uint8_t is_stored = store_.write_image(request.id, request.image) ? 1 : 0;
+        channel->send_message(serialize_values(is_stored));
+      });
 }
 
 void ImageService::serve_request(const ChannelPointer& channel, const FetchImage& request) {
   ignore_messages(channel);
-  disk_tasks_.push_value([this, channel, request] {
+  disk_queue_.post_task(DiskQueue::TaskKind::kImageRead, [this, channel, request] {
     channel->send_message(serialize_values(store_.read_image(request.id)));
   });
 }
 
 void ImageService::serve_request(const ChannelPointer& coordinator, const SendImage& request) {
-  disk_tasks_.push_value([this, coordinator, request] {
+  disk_queue_.post_task(DiskQueue::TaskKind::kImageRead, [this, coordinator, request] {
     // The holder may have no role, so its reply has no report tag.
     coordinator->send_message(encode_message<ReportBody>(
         RelayedImage{request.id, store_.read_image(request.id)}, std::uint64_t{0}));
@@ -70,7 +65,7 @@ void ImageService::store_results(StoreResults order) {
     return;
   }
   queued_result_size_ += order.contents.size();
-  disk_tasks_.push_value([this, order = std::move(order)] {
+  post_disk_task([this, order = std::move(order)] {
     queued_result_size_ -= order.contents.size();
     std::uint64_t& stored_size = result_sizes_[order.id.run_id];
     if (stored_size + 2 * order.contents.size() <= store_.measure_free_size() &&
@@ -82,7 +77,7 @@ void ImageService::store_results(StoreResults order) {
 
 void ImageService::remove_images(std::uint64_t run_id, std::uint64_t first_sequence,
                                  std::uint64_t end_sequence) {
-  disk_tasks_.push_value([=, this] { store_.remove_images(run_id, first_sequence, end_sequence); });
+  post_disk_task([=, this] { store_.remove_images(run_id, first_sequence, end_sequence); });
 }
 
 template <typename Reply>
@@ -132,9 +127,10 @@ std::shared_ptr<Mailbox<bool>> ImageService::start_local_write(
     outcome->push_value(false);
     return outcome;
   }
-  disk_tasks_.push_value([this, outcome, request = std::move(request)] {
-    outcome->push_value(store_.write_image(request->id, request->image));
-  });
+  disk_queue_.post_task(DiskQueue::TaskKind::kImageWrite,
+                        [this, outcome, request = std::move(request)] {
+                          outcome->push_value(store_.write_image(request->id, request->image));
+                        });
   return outcome;
 }
 
@@ -144,7 +140,7 @@ bool ImageService::wait_for_local_write(Mailbox<bool>& outcome, Clock::time_poin
   if (!is_stored && !stop_token.stop_requested()) {
     log_event("cannot write a checkpoint image: the state directory does not answer");
     is_disk_overdue_ = true;
-    disk_tasks_.push_value([this] { is_disk_overdue_ = false; });
+    post_disk_task([this] { is_disk_overdue_ = false; });
   }
   return is_stored.value_or(false);
 }

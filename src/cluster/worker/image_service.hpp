@@ -5,12 +5,12 @@
 #include <mutex>
 #include <optional>
 #include <stop_token>
-#include <thread>
 
 #include "cluster/checkpoint/checkpoint_store.hpp"
 #include "cluster/protocol/control_messages.hpp"
 #include "cluster/protocol/peer_messages.hpp"
 #include "cluster/protocol/plan.hpp"
+#include "cluster/worker/disk_queue.hpp"
 #include "net/channel/mailbox.hpp"
 #include "net/channel/network.hpp"
 
@@ -29,14 +29,16 @@ class ImageService {
 
   [[nodiscard]] const CheckpointStore& get_store() const { return store_; }
 
-  // These return at once, and work on the service's disk thread.
+  // These return at once, and work in the service's DiskQueue.
   void serve_request(const ChannelPointer& channel, StoreImage request);
   void serve_request(const ChannelPointer& channel, const FetchImage& request);
   void serve_request(const ChannelPointer& coordinator, const SendImage& request);
   void store_results(StoreResults order);
   void remove_images(std::uint64_t run_id, std::uint64_t first_sequence,
                      std::uint64_t end_sequence);
-  void post_disk_task(std::function<void()> task) { disk_tasks_.push_value(std::move(task)); }
+  void post_disk_task(std::function<void()> task) {
+    disk_queue_.post_task(DiskQueue::TaskKind::kExclusive, std::move(task));
+  }
 
   // Puts the image on two disks if it can, this worker's first. Returns the holders.
   std::vector<std::uint32_t> replicate_image(const Plan& plan, std::uint32_t member,
@@ -79,15 +81,14 @@ class ImageService {
 
   Network& network_;
   CheckpointStore store_;
-  std::map<std::uint64_t, std::uint64_t> result_sizes_;  // By run id; for the disk thread.
+  std::map<std::uint64_t, std::uint64_t> result_sizes_;  // By run id; for exclusive disk tasks.
   std::atomic<std::uint64_t> queued_result_size_ = 0;
   std::atomic<int> fetch_count_ = 0;
   std::atomic<bool> is_disk_overdue_ = false;  // Until it has finished the write in question.
   std::mutex mutex_;
   std::map<std::uint64_t, std::uint64_t> failure_epochs_;  // By worker id; guarded by mutex_.
   std::multimap<ImageId, Mailbox<Bytes>*> relay_replies_;  // Awaited; guarded by mutex_.
-  TaskQueue disk_tasks_;
-  std::jthread disk_thread_;
+  DiskQueue disk_queue_;  // The last member, because its tasks use the others.
 };
 
 }  // namespace spray::cluster
