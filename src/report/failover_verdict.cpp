@@ -1,6 +1,6 @@
 #include "report/failover_verdict.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
@@ -31,14 +31,23 @@ struct FailureTests {
 
   [[nodiscard]] bool fails_any() const { return fails_recovery() || fails_pace(); }
 
+  // These three exclude an estimated recovery time and a bound on the pace.
+  [[nodiscard]] bool exceeds_recovery_limit() const {
+    return recovery.certain_duration > max_recovery_time;
+  }
+  [[nodiscard]] bool exceeds_pace_limit() const { return is_pace_exact && fails_pace(); }
+  [[nodiscard]] bool exceeds_any_limit() const {
+    return exceeds_recovery_limit() || exceeds_pace_limit();
+  }
+
   // These two require a control.
   [[nodiscard]] bool has_worse_recovery() const {
-    return recovery.certain_duration > max_recovery_time &&
+    return exceeds_recovery_limit() &&
            control->isolated_recovery_time <= max_recovery_time;
   }
   [[nodiscard]] bool has_worse_pace() const {
     const double control_score = control->pace_score.value_or(1.0);
-    return is_pace_exact && fails_pace() &&
+    return exceeds_pace_limit() &&
            (control_score >= kMinPaceScore || pace.score < kMinPaceScore * control_score);
   }
 
@@ -90,8 +99,8 @@ bool has_other_fault(const RunSummary& summary, const Fault& failure) {
   });
 }
 
-// The failures that met traffic.
-std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
+// The failures that met traffic. The pace is not defined in a run with failed writes.
+std::vector<FailureTests> list_failure_tests(const RunSummary& summary, bool has_failed_writes) {
   const std::vector<Fault>& faults = summary.scenario.faults;
   // An injected fault ends the judging of earlier ones, which the control could not know.
   const bool has_control =
@@ -111,7 +120,7 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
         faults[index].kind == FaultKind::kDown ? totals.recovery : metrics::Recovery{};
     FailureTests tests{index,
                        recovery,
-                       totals.pace,
+                       has_failed_writes ? metrics::PaceScore{} : totals.pace,
                        max_recovery_time,
                        has_control ? &summary.control->faults[index] : nullptr,
                        recovery.certain_end > max_recovery_time,
@@ -212,7 +221,8 @@ void judge_failed_writes(const RunSummary& summary, std::uint64_t failed_count,
     const std::uint64_t count = summary.results.totals.faults.get_value(index).failed_writes;
     if (count != 0 && metrics::is_judged_failure(faults[index], summary.scenario.fabric)) {
       result.verdict = Verdict::kBroken;
-      result.evidence = fmt::format("{} writes failed, with only fault {} on their paths.",
+      result.is_limit_exceeded = true;
+      result.evidence = fmt::format("Limit exceeded: {} writes failed, with only fault {} on their paths.",
                                     format_count(count), index);
       return;
     }
@@ -225,6 +235,55 @@ void judge_failed_writes(const RunSummary& summary, std::uint64_t failed_count,
         "its paths.",
         format_count(failed_count));
   }
+}
+
+// Reports the failure that exceeds a limit by most, whichever failure sets the verdict.
+void report_exceeded_limit(std::span<const FailureTests> failures, PromiseResult& result) {
+  const auto worst = std::ranges::max_element(failures, {}, [](const FailureTests& tests) {
+    return std::tuple(tests.exceeds_any_limit(), -tests.pace.score, tests.recovery.certain_duration);
+  });
+  if (result.is_limit_exceeded == true || worst == failures.end() || !worst->exceeds_any_limit()) {
+    return;
+  }
+  std::vector<std::string> figures;
+  if (worst->exceeds_recovery_limit()) {
+    figures.push_back(fmt::format("a recovery time above {}",
+                                  format_recovery_limit(worst->max_recovery_time)));
+  }
+  if (worst->exceeds_pace_limit()) {
+    figures.push_back("a pace below " + format_pace_score(kMinPaceScore));
+  }
+  result.is_limit_exceeded = result.has_miss = true;
+  result.evidence = fmt::format("Limit exceeded: {} after fault {}. {}", fmt::join(figures, " and "),
+                                worst->fault_index, result.evidence);
+}
+
+// For a run in which all writes succeeded. Requires at least one failure.
+void judge_failures(const RunSummary& summary, std::span<const FailureTests> failures,
+                    PromiseResult& result) {
+  const FailureTests& worst =
+      *std::ranges::max_element(failures, {}, &FailureTests::get_severity_key);
+  result.verdict = worst.get_verdict();
+  const std::string flap_text = describe_long_flap(summary);
+  result.has_miss = worst.fails_any() || !flap_text.empty();
+  if (result.verdict == Verdict::kNotTested) {
+    result.evidence = fmt::format(
+        "No write failed, but no failure had a window to judge after {}: the traffic or the "
+        "failure ended, or another fault started.",
+        format_recovery_limit(worst.max_recovery_time));
+    return;
+  }
+  if (std::ranges::none_of(failures, &FailureTests::fails_any)) {
+    result.is_limit_exceeded = false;
+  }
+  result.evidence = fmt::format(
+      "No write failed.{}{}{}{}{}{}{}",
+      summary.scenario.faults.size() == 1
+          ? ""
+          : fmt::format(" Each failure is judged until the next fault; the worst is fault {}.",
+                        worst.fault_index),
+      describe_tests(worst), describe_equal_share(worst), describe_control(worst),
+      describe_other_fault(worst), describe_untested_failures(failures), flap_text);
 }
 
 }  // namespace
@@ -257,34 +316,14 @@ PromiseResult judge_failover(const RunSummary& summary) {
         "occurred under traffic.";
   }
   const metrics::WriteTotals writes = summary.results.sum_writes();
-  if (writes.get_ok_count() != writes.get_write_count()) {
-    judge_failed_writes(summary, writes.get_write_count() - writes.get_ok_count(), result);
-    return result;
+  const std::uint64_t failed_count = writes.get_write_count() - writes.get_ok_count();
+  const std::vector<FailureTests> failures = list_failure_tests(summary, failed_count != 0);
+  if (failed_count != 0) {
+    judge_failed_writes(summary, failed_count, result);
+  } else if (!failures.empty()) {
+    judge_failures(summary, failures, result);
   }
-  const std::vector<FailureTests> failures = list_failure_tests(summary);
-  if (failures.empty()) {
-    return result;
-  }
-  const FailureTests& worst =
-      *std::ranges::max_element(failures, {}, &FailureTests::get_severity_key);
-  result.verdict = worst.get_verdict();
-  const std::string flap_text = describe_long_flap(summary);
-  result.has_miss = worst.fails_any() || !flap_text.empty();
-  if (result.verdict == Verdict::kNotTested) {
-    result.evidence = fmt::format(
-        "No write failed, but no failure had a window to judge after {}: the traffic or the "
-        "failure ended, or another fault started.",
-        limit_text);
-    return result;
-  }
-  result.evidence = fmt::format(
-      "No write failed.{}{}{}{}{}{}{}",
-      summary.scenario.faults.size() == 1
-          ? ""
-          : fmt::format(" Each failure is judged until the next fault; the worst is fault {}.",
-                        worst.fault_index),
-      describe_tests(worst), describe_equal_share(worst), describe_control(worst),
-      describe_other_fault(worst), describe_untested_failures(failures), flap_text);
+  report_exceeded_limit(failures, result);
   return result;
 }
 

@@ -63,11 +63,13 @@ PromiseResult judge_incast(const RunSummary& summary) {
     if (incast.worst_step.is_worse_than(worst)) {
       worst = incast.worst_step;
       result.has_miss = worst.get_severity() > 1.0;
+      result.is_limit_exceeded = result.has_miss;
       result.verdict = worst.is_broken() ? Verdict::kBroken
                        : result.has_miss ? Verdict::kNotTested
                                          : Verdict::kHeld;
-      result.evidence =
-          describe_incast(summary.scenario.traffic[index], worst) + describe_obstacle(worst);
+      result.evidence = (result.has_miss ? "Limit exceeded: " : "") +
+                        describe_incast(summary.scenario.traffic[index], worst) +
+                        describe_obstacle(worst);
     }
   }
   return result;

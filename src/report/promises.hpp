@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,7 +20,10 @@ struct PromiseResult {
   std::string statement;
   Verdict verdict;
   std::string evidence;
-  bool has_miss = false;  // A figure exceeds its limit, whatever the verdict.
+  // Of P3 and P4: whether a measured figure exceeds its limit, whatever the cause and the verdict.
+  // Empty if none was measured, or if only a bound or an estimate exceeds it.
+  std::optional<bool> is_limit_exceeded{};
+  bool has_miss = false;  // A figure exceeds its limit, if only a bound or an estimate.
 };
 
 // What this run shows about each of the transport's promises.

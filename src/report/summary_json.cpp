@@ -116,6 +116,9 @@ Json make_promises(const RunSummary& summary) {
     promises.push_back({{"name", promise.name},
                         {"statement", promise.statement},
                         {"verdict", get_verdict_name(promise.verdict)},
+                        {"limit_exceeded", promise.is_limit_exceeded
+                                               ? Json(*promise.is_limit_exceeded)
+                                               : Json(nullptr)},
                         {"evidence", promise.evidence}});
   }
   return promises;

@@ -97,12 +97,14 @@ function showFigures() {
 function showPromises() {
   setContent(
     "promises",
-    ...data.promises.map(({name, statement, verdict, evidence}) =>
+    ...data.promises.map(({name, statement, verdict, limit_exceeded: isExceeded, evidence}) =>
       createElement(
         "div.promise",
         createElement("strong", name),
         createElement("div", statement, createNote(evidence)),
-        createElement(`span.badge.${verdict}`, verdict.replace("_", " ")),
+        isExceeded && verdict !== "broken"
+          ? createElement(`span.badge.${verdict}.exceeded`, `${verdict.replace("_", " ")}, limit exceeded`)
+          : createElement(`span.badge.${verdict}`, verdict.replace("_", " ")),
       ),
     ),
   );

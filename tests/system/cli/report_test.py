@@ -116,7 +116,7 @@ class SlowGrayLinkReportTest(CliTestCase):
     def check_page(self, page: str) -> None:
         self.assertIn("<strong>Lossy link (plane 3, leaf 5, spine 9).</strong> Confirmed", page)
         self.assertGreaterEqual(page.count("<canvas"), 5)
-        self.assertEqual(len(re.findall('class="badge (?:held|broken|not_tested|inconclusive)"', page)), 5)
+        self.assertEqual(len(re.findall('class="badge (?:held|broken|not_tested|inconclusive)[ "]', page)), 5)
 
 
 class WriteCauseTest(CliTestCase):

@@ -341,6 +341,36 @@ fault = [{ target = "plane", kind = "down", at = "50us" }]
         self.assertIn("covers only failures", self.read_summary("last")["promises"][2]["evidence"])
 
 
+class ExceededLimitTest(VerdictTestCase):
+    def assert_exceeded(self, name: str, expected: bool | None, expected_verdict: str) -> None:
+        [promise] = [entry for entry in self.read_summary("last")["promises"] if entry["name"] == name]
+        self.assertEqual((promise["limit_exceeded"], promise["verdict"]), (expected, expected_verdict))
+        self.assertEqual(promise["evidence"].startswith("Limit exceeded: "), expected is True)
+
+    def test_failover_miss_is_reported_without_a_control(self) -> None:
+        _, evidence = self.judge_promise("P3", OBLIVIOUS_FAILOVER)
+        self.assert_exceeded("P3", True, "inconclusive")
+        self.assertRegex(evidence, r"^Limit exceeded: [^.]*a pace below 85% after fault 0\.")
+        self.assert_exceeded("P4", None, "not_tested")
+        self.judge_promise("P3", FAILOVER)
+        self.assert_exceeded("P3", False, "held")
+        self.judge_promise("P3", FAILOVER, "--set=fault.0.duration=150us")
+        self.assert_exceeded("P3", None, "not_tested")
+
+    def test_later_crash_does_not_hide_a_slow_recovery(self) -> None:
+        crash = "--set=fault.2={target='host', host=3, kind='crash', at='900us'}"
+        self.judge_promise("P3", FAILOVER + PLANTED_STALL, crash, expected_status=1)
+        self.assert_exceeded("P3", True, "not_tested")
+        self.judge_promise("P3", FAILOVER, crash.replace("fault.2", "fault.1"), expected_status=1)
+        self.assert_exceeded("P3", None, "not_tested")
+
+    def test_incast_miss_is_reported_under_a_fault(self) -> None:
+        self.judge_promise("P4", SMALL_INCAST, "--set=fault=[{target='nic', nic=8, kind='delay', extra_delay='2ms'}]")
+        self.assert_exceeded("P4", True, "not_tested")
+        self.judge_promise("P4", SMALL_INCAST)
+        self.assert_exceeded("P4", False, "held")
+
+
 class IdleFlapTest(CliTestCase):
     def test_flap_without_traffic_hides_no_dip(self) -> None:
         self.write_file(
