@@ -1,19 +1,11 @@
-# Earlier outages of its links hide a dead spine (open)
+# Earlier outages of its links hid a dead spine
 
-Found by an independent test of the suspects' rule for dead links.
-
-## Symptom
-
-A spine that dies after brief outages of three of its four links has no row, in 3 of 3 seeds. 0.4.0 confirmed it.
-
-## Cause
-
-The rule that keeps dead links from confirming healthy planes discounts a switch's events on any link that had an outage, at any time of the run.
-
-## Fix
-
-None yet. The rule stays, because without it 5% of dead links confirm all eight healthy planes. It needs each outage's interval, but the spine's own events extend those of its links.
-
-## Test
-
-`KnownIssueConfirmedSuspectsTest.test_dead_spine_is_listed_after_outages_of_its_links`.
+- **Found by** an independent test of the suspects' rule for dead links.
+- **Symptom.** A spine that died after brief outages of three of its four links had no row, in 3 of 3 seeds. 0.4.0 confirmed it.
+- **Cause.** The rule that keeps dead links from confirming healthy planes discounted a switch's events on any link that had an outage, at any time of the run.
+- **Fix.** A link counts as dead from the first event of an interval until a logged packet crosses it again. The intervals alone would not do, since a dead link's probes follow them.
+  The time is not extended backwards: a link can take the last events of its dead spine, and would then hide the earlier ones.
+- **Rates.** In 50 drawn runs with such outages before a dead or lossy spine, the spine is listed in 75% and confirmed in 52%; before, 45% and 2%; 0.4.0, 67% and 48%.
+  The other runs have little loss, or the search gives the spine's outage to links that have already failed once. 50 runs with 8 to 24 flapping or dead links have the same 807 confirmed rows, none healthy.
+- **Test.** `SuspectsScaleTest.test_dead_spine_is_confirmed_after_outages_of_its_links`, which was an expected failure.
+- **Cost.** One pass over the logs in a run with a dead link.

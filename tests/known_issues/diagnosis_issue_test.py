@@ -18,15 +18,6 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
 
 class KnownIssueConfirmedSuspectsTest(SuspectsScaleTestCase):
     @unittest.expectedFailure
-    def test_stopped_hosts_confirm_no_healthy_plane(self) -> None:
-        faulty, _, confirmed = self.run_scenario("""
-            fabric = {hosts=6, nics_per_host=4, nics_per_leaf=8}
-            transport = {timeout="2ms"}
-            traffic = [{pattern="all-to-all", size="100kB"}]
-            fault = [{target="host", kind="pause", count=4, at="5us", duration="200us"}]""")
-        self.assertLessEqual(confirmed, faulty)
-
-    @unittest.expectedFailure
     def test_brief_outage_in_a_sampled_run_reads_as_down(self) -> None:
         self.run_scenario("""
             fabric = {hosts=8, nics_per_leaf=16}
@@ -35,13 +26,3 @@ class KnownIssueConfirmedSuspectsTest(SuspectsScaleTestCase):
             fault = [{target="leaf", kind="down", count=3, at="3.00001s", duration="2us", silent=true}]""")
         rows = [row for row in self.read_rows("last/suspects.csv") if row["status"] == "confirmed"]
         self.assertEqual({row["symptom"] for row in rows}, {"down"})
-
-    @unittest.expectedFailure
-    def test_dead_spine_is_listed_after_outages_of_its_links(self) -> None:
-        faulty, listed, _ = self.run_scenario("""
-            fabric = {hosts=32, nics_per_host=1, nics_per_leaf=8, planes=2, spines=8}
-            job = {steps=10, step_period="1ms"}
-            traffic = [{pattern="all-to-all", size="128KiB"}]
-            fault = [{target="fabric-link", plane=0, leaf="0-2", spine=0, kind="down", silent=true, duration="300us", stagger="1ms"},
-                     {target="spine", plane=0, spine=0, kind="down", silent=true, at="5ms"}]""")
-        self.assertLessEqual(faulty, listed)

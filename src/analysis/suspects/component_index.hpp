@@ -114,6 +114,10 @@ class ComponentIndex {
   [[nodiscard]] double count_peers(ComponentId id) const;
 
   [[nodiscard]] SiteId get_nic_site(NicId nic) const { return first_nic_ + nic; }
+  // A host with one NIC is that NIC.
+  [[nodiscard]] SiteId get_host_site(NicId nic) const {
+    return host_size_ > 1 ? first_host_ + nic / host_size_ : get_nic_site(nic);
+  }
   // `link_index` is as in LeafEvidence.
   [[nodiscard]] SiteId get_link_site(std::uint32_t leaf, std::size_t link_index) const;
   [[nodiscard]] RouteLinks list_links(const Route& route) const;

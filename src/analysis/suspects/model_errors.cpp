@@ -83,6 +83,7 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
         !components.spans_planes(component);
     const double event_weight =
         is_switch || is_pooled(components.get_component(component)) ? 1 / kMinEventShare : 1.0;
+    bool has_outage = false;
     for (const Hypothesis& hypothesis : hypotheses) {
       const Cause cause = classify_cause(scenario, table, hypothesis);
       const Signal signal = hypothesis.population.signal;
@@ -95,9 +96,9 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
       finding.influences.push_back({&hypothesis, cause == Cause::kFault, duration,
                                     bound_survivals(scenario, table, hypothesis, cause)});
       if (cause == Cause::kFault) {
-        finding.is_dead_link |= components.is_link_component(component) &&
-                                !is_pooled(components.get_component(component)) &&
-                                count_outages(scenario, table, hypothesis) != 0;
+        has_outage |= components.is_link_component(component) &&
+                      !is_pooled(components.get_component(component)) &&
+                      count_outages(scenario, table, hypothesis) != 0;
         finding.weight +=
             static_cast<double>(hypothesis.events.size()) *
             (is_port_signal(signal)                              ? kPortWeight
@@ -105,6 +106,64 @@ ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table
                                                                  : event_weight);
       }
     }
+    if (has_outage) {
+      add_downtimes(finding);
+    }
+  }
+  set_downtime_ends();
+}
+
+void ModelErrors::add_downtimes(Finding& finding) const {
+  for (const Influence& influence : finding.influences) {
+    const Hypothesis& hypothesis = *influence.hypothesis;
+    if (!influence.is_fault || is_lateness(hypothesis.population.signal)) {
+      continue;
+    }
+    // One event stands for all outages that a port has signalled.
+    Picoseconds duration{0};
+    if (hypothesis.population.signal == Signal::kPortDown) {
+      for (const EventId id : hypothesis.events) {
+        duration = std::max(duration, table_.get_events()[id].duration);
+      }
+    }
+    for (const Interval& interval : hypothesis.intervals) {
+      finding.downtimes.push_back({hypothesis.population.sides, interval.begin - blur_time_,
+                                   interval.end + duration + blur_time_});
+    }
+  }
+}
+
+void ModelErrors::set_downtime_ends() {
+  const ComponentIndex& components = table_.get_components();
+  std::vector<bool> has_downtimes;  // By site.
+  for (const auto& [component, finding] : findings_) {
+    if (!finding.downtimes.empty()) {
+      has_downtimes.resize(components.get_site_count());
+      has_downtimes[components.get_site(component)] = true;
+    }
+  }
+  if (has_downtimes.empty()) {
+    return;
+  }
+  for (const LoggedStripe& stripe : table_.get_stripes()) {
+    const auto end_downtimes = [&](ComponentId link, SideMask sides) {
+      if (const auto entry = findings_.find(link); entry != findings_.end()) {
+        for (Downtime& downtime : entry->second.downtimes) {
+          if ((downtime.sides & sides) != 0 && stripe.time > downtime.min_end) {
+            downtime.end = std::min(downtime.end, stripe.time);
+          }
+        }
+      }
+    };
+    const PlaneMask planes = stripe.unaffected[Signal::kLost];
+    components.visit_sites(stripe.route, [&](SiteId site, SideMask sides) {
+      if (planes != 0 && has_downtimes[site]) {
+        end_downtimes(components.get_id(site), sides);
+        visit_planes(planes, [&](std::uint32_t plane) {
+          end_downtimes(components.get_id(site, plane), sides);
+        });
+      }
+    });
   }
 }
 
@@ -219,7 +278,10 @@ double ModelErrors::bound_survival(ComponentId component, EventId id) const {
     }
     // Probes and late reports of a dead link come when little else is sent. Those of many links
     // would otherwise add up to an outage of a component that contains them.
-    if (is_wide && entry->second.is_dead_link && !is_port_signal(event.signal)) {
+    if (is_wide && !is_port_signal(event.signal) &&
+        std::ranges::any_of(entry->second.downtimes, [&](const Downtime& downtime) {
+          return downtime.begin <= event.time && event.time <= downtime.end;
+        })) {
       survival = kMinSurvival;
     }
     // Of two with one weight, the wider has the lower id.

@@ -16,7 +16,7 @@ class ModelErrors {
   ModelErrors(const Scenario& scenario, const ObservationTable& table, const Model& model);
 
   // The least probability that no fault that is better established than `component` causes the
-  // event. A link's outage is better established than any switch's or plane's fault.
+  // event. While it lasts, a link's outage is better established than a switch's or plane's fault.
   [[nodiscard]] double bound_survival(ComponentId component, EventId id) const;
 
   // Whether nearly all `events` cross a set of links among which entropy labels select, and that
@@ -38,11 +38,21 @@ class ModelErrors {
     Picoseconds duration;  // After each of its intervals.
     BySignal<double> survivals;
   };
-  struct Finding {
-    double weight = 0.0;        // Its events, or more if it is certain for other reasons.
-    bool is_dead_link = false;  // A link that had an outage.
-    std::vector<Influence> influences;
+  // The time from the first event of an interval until a logged packet crosses the link again.
+  struct Downtime {
+    SideMask sides;
+    Picoseconds begin;
+    Picoseconds min_end;  // An earlier packet can have crossed the link before the last event.
+    Picoseconds end = kNever;
   };
+  struct Finding {
+    double weight = 0.0;  // Its events, or more if it is certain for other reasons.
+    std::vector<Influence> influences;
+    std::vector<Downtime> downtimes;  // Only of a link that had an outage.
+  };
+
+  void add_downtimes(Finding& finding) const;
+  void set_downtime_ends();
 
   const ObservationTable& table_;
   std::uint32_t plane_count_;

@@ -60,7 +60,7 @@ bool covers_leaf_ports(const ComponentIndex& components, ComponentId parent,
 }  // namespace
 
 ModelSearch::ModelSearch(const ObservationTable& table, std::uint32_t thread_count)
-    : table_(table), likelihood_(table, thread_count) {
+    : table_(table), likelihood_(table, thread_count), stopped_hosts_(table) {
   std::vector<EventId> events(table.get_events().size());
   std::iota(events.begin(), events.end(), 0);
   bool has_changed = true;
@@ -70,6 +70,7 @@ ModelSearch::ModelSearch(const ObservationTable& table, std::uint32_t thread_cou
     has_changed |= merge_components();
   }
   split_spines();
+  assign_stopped_hosts();
 }
 
 void ModelSearch::add_model(Model model) {
@@ -250,6 +251,23 @@ void ModelSearch::split_spines() {
                                   }})
                   .model);
   }
+}
+
+void ModelSearch::assign_stopped_hosts() {
+  const auto keys = std::views::keys(model_);
+  Model removed;
+  std::vector<Hypothesis> hypotheses;
+  for (const ComponentId component : std::vector(keys.begin(), keys.end())) {
+    if (stopped_hosts_.covers_events(list_events(model_.at(component)))) {
+      remove_component(component, removed);
+      std::ranges::copy(removed[component], std::back_inserter(hypotheses));
+    }
+  }
+  const std::vector<EventId> events = list_events(hypotheses);
+  add_model(get_explainer()
+                .explain_events(events, {[&](ComponentId id) { return stopped_hosts_.contains(id); }})
+                .model);
+  add_model(get_explainer().explain_events(events, {}).model);
 }
 
 bool ModelSearch::extend_known_links(ComponentId component) {

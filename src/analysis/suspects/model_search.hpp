@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "analysis/suspects/explainer.hpp"
+#include "analysis/suspects/stopped_hosts.hpp"
 
 namespace spray::suspects {
 
@@ -22,6 +23,7 @@ class ModelSearch {
   ModelSearch(const ObservationTable& table, std::uint32_t thread_count);
 
   [[nodiscard]] const Model& get_model() const { return model_; }
+  [[nodiscard]] const StoppedHosts& get_stopped_hosts() const { return stopped_hosts_; }
   // Has the hypotheses of the model.
   [[nodiscard]] Likelihood& get_likelihood() { return likelihood_; }
 
@@ -56,6 +58,8 @@ class ModelSearch {
   // Replaces each spine whose other links are shown to work by the links that cover its events.
   // Their score alone would not, since each pays for its own choice and intervals.
   void split_spines();
+  // Gives the losses of stopped hosts to those hosts, in place of any other component.
+  void assign_stopped_hosts();
   // These return whether they changed the model's components.
   // Replaces each component by the best explanation of its events.
   bool replace_components();
@@ -71,6 +75,7 @@ class ModelSearch {
 
   const ObservationTable& table_;
   Likelihood likelihood_;
+  StoppedHosts stopped_hosts_;
   Model model_;
   std::set<ComponentId> whole_components_;  // They have replaced all their parts, and stay.
   // No explanation without them has come close, so none is sought again.

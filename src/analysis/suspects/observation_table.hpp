@@ -52,6 +52,8 @@ class ObservationTable {
   [[nodiscard]] const LinkCounters& get_counters() const { return counters_; }
   // By signal, then time.
   [[nodiscard]] std::span<const Event> get_events() const { return log_.events; }
+  // By time.
+  [[nodiscard]] std::span<const LoggedStripe> get_stripes() const { return log_.stripes; }
   [[nodiscard]] double get_excused_count(Signal signal) const {
     return log_.excused_counts[signal];
   }

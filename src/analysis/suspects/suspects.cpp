@@ -193,9 +193,13 @@ class SuspectFinder {
     const double min_gain = assessment.gain - margin - kMisfitMargin * estimate_count;
     const double min_single_gain =
         assessment.gain - margin - kMisfitMargin * event_count - kEstimateMargin * estimate_count;
-    // No rival of a switch has its site in another plane.
+    // No rival of a switch has its site in another plane, and no switch keeps a host from sending.
     const SiteId site = components_.get_site(component);
+    const bool is_stopped = search_.get_stopped_hosts().contains(component);
     const auto is_allowed = [&](ComponentId other) {
+      if (is_stopped && !components_.is_endpoint(components_.get_site(other))) {
+        return false;
+      }
       return components_.is_link(site) ? other != component : components_.get_site(other) != site;
     };
     for (Explanation& explanation : explainer.explain_at_each_depth(

@@ -57,3 +57,20 @@ class SuspectsScaleTest(SuspectsScaleTestCase):
             fault = [{target="nic-link", kind="down", count=400}]""")
         self.assertEqual(listed, faulty)
         self.assertEqual(confirmed, faulty)
+
+    def test_stopped_hosts_are_confirmed_and_no_plane(self) -> None:
+        faulty, _, confirmed = self.run_scenario("""
+            fabric = {hosts=6, nics_per_host=4, nics_per_leaf=8}
+            transport = {timeout="2ms"}
+            traffic = [{pattern="all-to-all", size="100kB"}]
+            fault = [{target="host", kind="pause", count=4, at="5us", duration="200us"}]""")
+        self.assertEqual(confirmed, faulty)
+
+    def test_dead_spine_is_confirmed_after_outages_of_its_links(self) -> None:
+        faulty, _, confirmed = self.run_scenario("""
+            fabric = {hosts=32, nics_per_host=1, nics_per_leaf=8, planes=2, spines=8}
+            job = {steps=10, step_period="1ms"}
+            traffic = [{pattern="all-to-all", size="128KiB"}]
+            fault = [{target="fabric-link", plane=0, leaf="0-2", spine=0, kind="down", silent=true, duration="300us", stagger="1ms"},
+                     {target="spine", plane=0, spine=0, kind="down", silent=true, at="5ms"}]""")
+        self.assertEqual(confirmed, faulty)

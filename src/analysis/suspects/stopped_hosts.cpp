@@ -1,0 +1,119 @@
+#include "analysis/suspects/stopped_hosts.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "analysis/suspects/model_search.hpp"
+
+namespace spray::suspects {
+namespace {
+
+// The late losses of a silence that is a stop by itself: their count, and the time that they span.
+constexpr std::size_t kMinStopEventCount = 8;
+constexpr int kMinStopRoundTripCount = 2;
+
+// Of one host's logged packets, ascending.
+struct HostTimes {
+  std::vector<Picoseconds> losses;      // Of packets to it.
+  std::vector<Picoseconds> activities;  // Its departures, and those of the packets that reached it.
+};
+
+// The time between two activities of a host, in which packets to it were lost.
+struct Silence {
+  std::uint32_t host;
+  Interval interval;
+  std::span<const Picoseconds> late_losses;  // Over a flight time after its begin.
+};
+
+void add_silences(std::uint32_t host, const HostTimes& times, Picoseconds flight_time,
+                  std::vector<Silence>& silences) {
+  for (auto first = times.losses.begin(); first != times.losses.end();) {
+    const auto next = std::ranges::upper_bound(times.activities, *first + flight_time);
+    const Picoseconds begin = next == times.activities.begin() ? -flight_time : next[-1];
+    const Picoseconds end = next == times.activities.end() ? kNever : *next;
+    const auto last = std::lower_bound(first, times.losses.end(), end - flight_time);
+    silences.push_back({host,
+                        {begin, end, static_cast<std::size_t>(last - first)},
+                        {std::lower_bound(first, last, begin + flight_time), last}});
+    first = last;
+  }
+}
+
+}  // namespace
+
+StoppedHosts::StoppedHosts(const ObservationTable& table) : table_(table) {
+  const ComponentIndex& components = table.get_components();
+  const FabricConfig& fabric = components.get_topology().get_config();
+  std::vector<HostTimes> hosts(fabric.get_nic_count() / fabric.nics_per_host);
+  for (const Event& event : table.get_events()) {
+    if (event.signal == Signal::kLost && !event.is_corrupt) {
+      hosts[event.route.destination / fabric.nics_per_host].losses.push_back(event.time);
+    }
+  }
+  const auto has_losses = [](const HostTimes& times) {
+    return times.losses.size() >= kMinStopEventCount;
+  };
+  if (std::ranges::count_if(hosts, has_losses) < 2) {
+    return;
+  }
+  for (const LoggedStripe& stripe : table.get_stripes()) {
+    const auto add_activity = [&](NicId nic) {
+      if (HostTimes& times = hosts[nic / fabric.nics_per_host]; has_losses(times)) {
+        times.activities.push_back(stripe.time);
+      }
+    };
+    add_activity(stripe.route.source);
+    if (stripe.unaffected[Signal::kLost] != 0) {
+      add_activity(stripe.route.destination);
+    }
+  }
+  std::vector<Silence> silences;
+  for (std::uint32_t host = 0; host < hosts.size(); ++host) {
+    add_silences(host, hosts[host], table.get_flight_time(), silences);
+  }
+  // A host whose senders have stopped too has only the losses of its first flight time. It counts
+  // if it is silent throughout the late losses of another.
+  std::map<Picoseconds, Picoseconds> min_ends;  // Of the late losses that begin at or after a time.
+  for (const auto& [host, interval, losses] : silences) {
+    if (losses.size() >= kMinStopEventCount &&
+        losses.back() - losses.front() >=
+            kMinStopRoundTripCount * fabric.get_unloaded_round_trip()) {
+      Picoseconds& end = min_ends.try_emplace(losses.front(), kNever).first->second;
+      end = std::min(end, losses.back());
+    }
+  }
+  for (Picoseconds end = kNever; auto& entry : min_ends | std::views::reverse) {
+    entry.second = end = std::min(end, entry.second);
+  }
+  std::vector<double> loss_counts(hosts.size());
+  for (const auto& [host, interval, losses] : silences) {
+    if (const auto entry = min_ends.lower_bound(interval.begin);
+        entry != min_ends.end() && entry->second < interval.end) {
+      stops_[get_host(host * fabric.nics_per_host)].push_back(interval);
+      loss_counts[host] += static_cast<double>(interval.event_count);
+    }
+  }
+  if (std::ranges::max(loss_counts) >=
+      kMinCoveredShare * std::reduce(loss_counts.begin(), loss_counts.end())) {
+    stops_.clear();
+  }
+}
+
+ComponentId StoppedHosts::get_host(NicId nic) const {
+  return table_.get_components().get_id(table_.get_components().get_host_site(nic));
+}
+
+bool StoppedHosts::covers_events(std::span<const EventId> events) const {
+  const auto count = std::ranges::count_if(events, [&](EventId id) {
+    const Event& event = table_.get_events()[id];
+    const auto entry = stops_.find(get_host(event.route.destination));
+    return (event.signal == Signal::kLost || event.signal == Signal::kReportedLost) &&
+           entry != stops_.end() && std::ranges::any_of(entry->second, [&](const Interval& stop) {
+             return stop.begin - table_.get_flight_time() <= event.time && event.time <= stop.end;
+           });
+  });
+  return static_cast<double>(count) >= kMinCoveredShare * static_cast<double>(events.size());
+}
+
+}  // namespace spray::suspects
