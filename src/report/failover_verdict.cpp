@@ -42,8 +42,7 @@ struct FailureTests {
 
   // These two require a control.
   [[nodiscard]] bool has_worse_recovery() const {
-    return exceeds_recovery_limit() &&
-           control->isolated_recovery_time <= max_recovery_time;
+    return exceeds_recovery_limit() && control->isolated_recovery_time <= max_recovery_time;
   }
   [[nodiscard]] bool has_worse_pace() const {
     const double control_score = control->pace_score.value_or(1.0);
@@ -222,8 +221,9 @@ void judge_failed_writes(const RunSummary& summary, std::uint64_t failed_count,
     if (count != 0 && metrics::is_judged_failure(faults[index], summary.scenario.fabric)) {
       result.verdict = Verdict::kBroken;
       result.is_limit_exceeded = true;
-      result.evidence = fmt::format("Limit exceeded: {} writes failed, with only fault {} on their paths.",
-                                    format_count(count), index);
+      result.evidence =
+          fmt::format("Limit exceeded: {} writes failed, with only fault {} on their paths.",
+                      format_count(count), index);
       return;
     }
   }
@@ -240,22 +240,23 @@ void judge_failed_writes(const RunSummary& summary, std::uint64_t failed_count,
 // Reports the failure that exceeds a limit by most, whichever failure sets the verdict.
 void report_exceeded_limit(std::span<const FailureTests> failures, PromiseResult& result) {
   const auto worst = std::ranges::max_element(failures, {}, [](const FailureTests& tests) {
-    return std::tuple(tests.exceeds_any_limit(), -tests.pace.score, tests.recovery.certain_duration);
+    return std::tuple(tests.exceeds_any_limit(), -tests.pace.score,
+                      tests.recovery.certain_duration);
   });
   if (result.is_limit_exceeded == true || worst == failures.end() || !worst->exceeds_any_limit()) {
     return;
   }
   std::vector<std::string> figures;
   if (worst->exceeds_recovery_limit()) {
-    figures.push_back(fmt::format("a recovery time above {}",
-                                  format_recovery_limit(worst->max_recovery_time)));
+    figures.push_back(
+        fmt::format("a recovery time above {}", format_recovery_limit(worst->max_recovery_time)));
   }
   if (worst->exceeds_pace_limit()) {
     figures.push_back("a pace below " + format_pace_score(kMinPaceScore));
   }
   result.is_limit_exceeded = result.has_miss = true;
-  result.evidence = fmt::format("Limit exceeded: {} after fault {}. {}", fmt::join(figures, " and "),
-                                worst->fault_index, result.evidence);
+  result.evidence = fmt::format("Limit exceeded: {} after fault {}. {}",
+                                fmt::join(figures, " and "), worst->fault_index, result.evidence);
 }
 
 // For a run in which all writes succeeded. Requires at least one failure.

@@ -113,13 +113,13 @@ Json make_pace(const metrics::PaceScore& pace) {
 Json make_promises(const RunSummary& summary) {
   Json promises = Json::array();
   for (const PromiseResult& promise : judge_promises(summary)) {
-    promises.push_back({{"name", promise.name},
-                        {"statement", promise.statement},
-                        {"verdict", get_verdict_name(promise.verdict)},
-                        {"limit_exceeded", promise.is_limit_exceeded
-                                               ? Json(*promise.is_limit_exceeded)
-                                               : Json(nullptr)},
-                        {"evidence", promise.evidence}});
+    promises.push_back(
+        {{"name", promise.name},
+         {"statement", promise.statement},
+         {"verdict", get_verdict_name(promise.verdict)},
+         {"limit_exceeded",
+          promise.is_limit_exceeded ? Json(*promise.is_limit_exceeded) : Json(nullptr)},
+         {"evidence", promise.evidence}});
   }
   return promises;
 }

@@ -264,9 +264,10 @@ void ModelSearch::assign_stopped_hosts() {
     }
   }
   const std::vector<EventId> events = list_events(hypotheses);
-  add_model(get_explainer()
-                .explain_events(events, {[&](ComponentId id) { return stopped_hosts_.contains(id); }})
-                .model);
+  add_model(
+      get_explainer()
+          .explain_events(events, {[&](ComponentId id) { return stopped_hosts_.contains(id); }})
+          .model);
   add_model(get_explainer().explain_events(events, {}).model);
 }
 
