@@ -9,13 +9,16 @@
 namespace spray::suspects {
 namespace {
 
-// The late losses of a silence that is a stop by itself: their count, and the time that they span.
 constexpr std::size_t kMinStopEventCount = 8;
-constexpr int kMinStopRoundTripCount = 2;
+
+struct Loss {
+  Picoseconds time;
+  std::uint32_t plane;
+};
 
 // Of one host's logged packets, ascending.
 struct HostTimes {
-  std::vector<Picoseconds> losses;      // Of packets to it.
+  std::vector<Loss> losses;             // Of packets to it.
   std::vector<Picoseconds> activities;  // Its departures, and those of the packets that reached it.
 };
 
@@ -23,21 +26,44 @@ struct HostTimes {
 struct Silence {
   std::uint32_t host;
   Interval interval;
-  std::span<const Picoseconds> late_losses;  // Over a flight time after its begin.
+  PlaneMask planes;                   // Of its losses.
+  std::span<const Loss> late_losses;  // Over a flight time after its begin.
 };
 
 void add_silences(std::uint32_t host, const HostTimes& times, Picoseconds flight_time,
                   std::vector<Silence>& silences) {
-  for (auto first = times.losses.begin(); first != times.losses.end();) {
-    const auto next = std::ranges::upper_bound(times.activities, *first + flight_time);
+  for (std::span losses = times.losses; !losses.empty();) {
+    const auto next = std::ranges::upper_bound(times.activities, losses[0].time + flight_time);
     const Picoseconds begin = next == times.activities.begin() ? -flight_time : next[-1];
     const Picoseconds end = next == times.activities.end() ? kNever : *next;
-    const auto last = std::lower_bound(first, times.losses.end(), end - flight_time);
+    const std::span own_losses(losses.begin(),
+                               std::ranges::lower_bound(losses, end - flight_time, {}, &Loss::time));
+    PlaneMask planes = 0;
+    for (const Loss& loss : own_losses) {
+      planes |= PlaneMask{1} << loss.plane;
+    }
     silences.push_back({host,
-                        {begin, end, static_cast<std::size_t>(last - first)},
-                        {std::lower_bound(first, last, begin + flight_time), last}});
-    first = last;
+                        {begin, end, own_losses.size()},
+                        planes,
+                        {std::ranges::lower_bound(own_losses, begin + flight_time, {}, &Loss::time),
+                         own_losses.end()}});
+    losses = losses.subspan(own_losses.size());
   }
+}
+
+// Whether the silence is a stop by itself. An idle host is silent too, while the probes of a dead
+// route to it are lost, but those are in that route's plane.
+bool is_stop(const Topology& topology, const Silence& silence) {
+  constexpr int kMinRoundTripCount = 2;
+  const FabricConfig& fabric = topology.get_config();
+  PlaneMask planes = 0;
+  for (std::uint32_t index = 0; index < fabric.nics_per_host; ++index) {
+    planes |= topology.get_location(silence.host * fabric.nics_per_host + index).plane_mask;
+  }
+  const std::span<const Loss> losses = silence.late_losses;
+  return silence.planes == planes && losses.size() >= kMinStopEventCount &&
+         losses.back().time - losses.front().time >=
+             kMinRoundTripCount * fabric.get_unloaded_round_trip();
 }
 
 }  // namespace
@@ -48,7 +74,7 @@ StoppedHosts::StoppedHosts(const ObservationTable& table) : table_(table) {
   std::vector<HostTimes> hosts(fabric.get_nic_count() / fabric.nics_per_host);
   for (const Event& event : table.get_events()) {
     if (event.signal == Signal::kLost && !event.is_corrupt) {
-      hosts[event.route.destination / fabric.nics_per_host].losses.push_back(event.time);
+      hosts[event.route.destination / fabric.nics_per_host].losses.push_back({event.time, event.plane});
     }
   }
   const auto has_losses = [](const HostTimes& times) {
@@ -75,19 +101,17 @@ StoppedHosts::StoppedHosts(const ObservationTable& table) : table_(table) {
   // A host whose senders have stopped too has only the losses of its first flight time. It counts
   // if it is silent throughout the late losses of another.
   std::map<Picoseconds, Picoseconds> min_ends;  // Of the late losses that begin at or after a time.
-  for (const auto& [host, interval, losses] : silences) {
-    if (losses.size() >= kMinStopEventCount &&
-        losses.back() - losses.front() >=
-            kMinStopRoundTripCount * fabric.get_unloaded_round_trip()) {
-      Picoseconds& end = min_ends.try_emplace(losses.front(), kNever).first->second;
-      end = std::min(end, losses.back());
+  for (const Silence& silence : silences) {
+    if (is_stop(components.get_topology(), silence)) {
+      Picoseconds& end = min_ends.try_emplace(silence.late_losses[0].time, kNever).first->second;
+      end = std::min(end, silence.late_losses.back().time);
     }
   }
   for (Picoseconds end = kNever; auto& entry : min_ends | std::views::reverse) {
     entry.second = end = std::min(end, entry.second);
   }
   std::vector<double> loss_counts(hosts.size());
-  for (const auto& [host, interval, losses] : silences) {
+  for (const auto& [host, interval, planes, losses] : silences) {
     if (const auto entry = min_ends.lower_bound(interval.begin);
         entry != min_ends.end() && entry->second < interval.end) {
       stops_[get_host(host * fabric.nics_per_host)].push_back(interval);
