@@ -36,8 +36,8 @@ void add_silences(std::uint32_t host, const HostTimes& times, Picoseconds flight
     const auto next = std::ranges::upper_bound(times.activities, losses[0].time + flight_time);
     const Picoseconds begin = next == times.activities.begin() ? -flight_time : next[-1];
     const Picoseconds end = next == times.activities.end() ? kNever : *next;
-    const std::span own_losses(losses.begin(),
-                               std::ranges::lower_bound(losses, end - flight_time, {}, &Loss::time));
+    const std::span own_losses(
+        losses.begin(), std::ranges::lower_bound(losses, end - flight_time, {}, &Loss::time));
     PlaneMask planes = 0;
     for (const Loss& loss : own_losses) {
       planes |= PlaneMask{1} << loss.plane;
@@ -74,7 +74,8 @@ StoppedHosts::StoppedHosts(const ObservationTable& table) : table_(table) {
   std::vector<HostTimes> hosts(fabric.get_nic_count() / fabric.nics_per_host);
   for (const Event& event : table.get_events()) {
     if (event.signal == Signal::kLost && !event.is_corrupt) {
-      hosts[event.route.destination / fabric.nics_per_host].losses.push_back({event.time, event.plane});
+      hosts[event.route.destination / fabric.nics_per_host].losses.push_back(
+          {event.time, event.plane});
     }
   }
   const auto has_losses = [](const HostTimes& times) {
