@@ -46,8 +46,11 @@ std::uint32_t Endpoint::post_write(const WriteRequest& request, Picoseconds now)
 }
 
 SPRAY_FLATTEN void Endpoint::handle_ack(const PacketHeader& header, Picoseconds now) {
-  sender_.handle_ack(nic_, health_, header, now);
-  update_deadline();
+  if (!sender_.try_handle_plain_ack(nic_, health_, header, now)) [[unlikely]] {
+    sender_.handle_ack(nic_, health_, header, now);
+    update_probe_deadline();
+  }
+  update_transfer_deadline();
 }
 
 void Endpoint::handle_control_packet(const PacketHeader& header, Member member, Picoseconds now) {
@@ -101,6 +104,36 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   if (receiver_.get_next_deadline(profile) <= now) {
     receiver_.send_expired_acks(nic_, health_, now);
   }
+  if (select_min_time(sender_.get_next_timer_time(), nic_.arbiter_time, probe_deadline_) <= now ||
+      profile.paces_uplinks) [[unlikely]] {
+    run_timers(now);
+  }
+  bool has_stripe = poll_control_packet(now, stripe);
+  if (!has_stripe && sender_.get_next_send_time() <= now) {
+    has_stripe = sender_.poll_data(nic_, health_, now, stripe);
+    if (has_stripe && health_.has_due_timer(now)) [[unlikely]] {
+      health_.run_timers(nic_, nic_.id, now);
+      update_probe_deadline();
+    }
+  }
+  if (profile.paces_uplinks && has_stripe &&
+      (is_data_class(stripe.header) || stripe.header.kind == PacketKind::kAck)) {
+    leaf_arbiter_.record_traffic();
+  }
+  if (nic_.control_packets.is_empty()) {
+    if (const PlaneMask planes = receiver_.take_silent_planes(); planes != 0) [[unlikely]] {
+      health_.record_silent_ports(nic_, planes, now);
+      update_probe_deadline();
+    }
+    receiver_.announce_paths(nic_, health_, now);
+    receiver_.announce_grants(nic_, health_, now);
+  }
+  update_transfer_deadline();
+  return has_stripe;
+}
+
+void Endpoint::run_timers(Picoseconds now) {
+  const Profile& profile = *nic_.profile;
   if (sender_.get_next_timer_time() <= now) {
     sender_.run_timers(nic_, health_, now);
   }
@@ -108,21 +141,22 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
                                                            receiver_.has_leaf_demand(), now)) {
     report_leaf_demands(now);
   }
-
-  if (health_.get_next_deadline() <= now) [[unlikely]] {
+  if (health_.get_next_deadline() <= now) {
     health_.run_deadlines(nic_, now);
   }
-  if (nic_.arbiter_time <= now) [[unlikely]] {
+  if (nic_.arbiter_time <= now) {
     run_arbiters(now);
   }
-
   while (const std::optional<HeldProbes::Probe> probe = held_probes_.poll_due_probe(now)) {
     receiver_.answer_held_probe(nic_, health_, probe->header,
                                 static_cast<std::uint32_t>(probe->plane), now);
   }
+  update_probe_deadline();
+}
 
-  bool has_stripe = false;
-  while (!has_stripe && !nic_.control_packets.is_empty()) {
+bool Endpoint::poll_control_packet(Picoseconds now, Stripe& stripe) {
+  const Profile& profile = *nic_.profile;
+  while (!nic_.control_packets.is_empty()) {
     stripe = {nic_.control_packets[0], 0};
     nic_.control_packets.pop_front();
     const PlaneMask planes = control_limiter_.admit_packet(nic_, stripe.header, now);
@@ -137,38 +171,18 @@ SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
       report_congestion(stripe.header, now);
     }
     // A NIC can be the arbiter of its own loss report.
-    has_stripe =
-        stripe.header.destination != nic_.id || stripe.header.kind != PacketKind::kLossReport;
-    if (has_stripe) {
-      // The probes of a retired port delay no data, and must not shift the rotation of the spines.
-      const PlaneMask usable_planes = health_.get_usable_planes(nic_);
-      nic_.ports.occupy_ports(stripe.header.plane_mask & ~usable_planes, now, profile.header_time);
-      nic_.ports.occupy_with_control(stripe.header.plane_mask & usable_planes,
-                                     count_bits(usable_planes), now, profile.header_time);
-      nic_.counters.control_packets += count_bits(stripe.header.plane_mask);
-    } else {
+    if (stripe.header.destination == nic_.id && stripe.header.kind == PacketKind::kLossReport)
+        [[unlikely]] {
       health_.handle_link_packet(nic_, stripe.header, now);
+      update_probe_deadline();
+      continue;
     }
+    nic_.ports.occupy_with_control(planes, health_.get_usable_planes(nic_), now,
+                                   profile.header_time);
+    nic_.counters.control_packets += count_bits(planes);
+    return true;
   }
-  if (!has_stripe && sender_.get_next_send_time() <= now) {
-    has_stripe = sender_.poll_data(nic_, health_, now, stripe);
-    if (has_stripe && health_.has_due_timer(now)) {
-      health_.run_timers(nic_, nic_.id, now);
-    }
-  }
-  if (profile.paces_uplinks && has_stripe &&
-      (is_data_class(stripe.header) || stripe.header.kind == PacketKind::kAck)) {
-    leaf_arbiter_.record_traffic();
-  }
-  if (nic_.control_packets.is_empty()) {
-    if (const PlaneMask planes = receiver_.take_silent_planes(); planes != 0) [[unlikely]] {
-      health_.record_silent_ports(nic_, planes, now);
-    }
-    receiver_.announce_paths(nic_, health_, now);
-    receiver_.announce_grants(nic_, health_, now);
-  }
-  update_deadline();
-  return has_stripe;
+  return false;
 }
 
 // Tells a sender whose data never arrives whether other senders fill this NIC's queues. `header` is

@@ -36,6 +36,21 @@ class PortPacer {
     return ready;
   }
 
+  struct IdleTimeRange {
+    Picoseconds earliest_time;
+    Picoseconds latest_time;
+  };
+  // Requires `planes` != 0.
+  [[nodiscard]] IdleTimeRange find_idle_time_range(PlaneMask planes) const {
+    const Picoseconds first_time = idle_times_[find_lowest_bit(planes)];
+    IdleTimeRange range = {first_time, first_time};
+    visit_planes(planes, [&](std::uint32_t plane) {
+      range = {select_min_time(range.earliest_time, idle_times_[plane]),
+               select_max_time(range.latest_time, idle_times_[plane])};
+    });
+    return range;
+  }
+
   // kNever if `planes` is empty.
   [[nodiscard]] Picoseconds find_earliest_idle_time(PlaneMask planes) const {
     Picoseconds idle_time = kNever;
@@ -51,11 +66,12 @@ class PortPacer {
     });
   }
 
-  // Control packets went out on `planes`, of `plane_count` that are in use.
-  void occupy_with_control(PlaneMask planes, std::uint32_t plane_count, Picoseconds now,
+  // Control packets went out on `planes`. The probes of a port outside `usable_planes` delay no
+  // data, and must not shift the rotation of the spines.
+  void occupy_with_control(PlaneMask planes, PlaneMask usable_planes, Picoseconds now,
                            Picoseconds duration) {
     occupy_ports(planes, now, duration);
-    control_time_ += duration * count_bits(planes) / plane_count;
+    control_time_ += duration * count_bits(planes & usable_planes) / count_bits(usable_planes);
   }
   // What control packets took of each port since the last reset.
   [[nodiscard]] Picoseconds get_control_time() const { return control_time_; }

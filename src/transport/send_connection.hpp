@@ -60,6 +60,31 @@ struct alignas(16) SendConnection {
     return liveness.is_flapping() ? std::max(count, kFlapAllowance) - kFlapAllowance : count;
   }
 
+  // Whether its unacknowledged packets fill the Profile's window or half of its sequence range.
+  [[nodiscard]] bool is_near_window_limit(const Profile& profile) const {
+    const std::uint32_t count = writes.count_unacknowledged_packets();
+    return static_cast<float>(count) >= profile.max_window || 2 * count >= profile.sequence_range;
+  }
+
+  // Whether the ACK `header` is of this incarnation, and covers only packets that were sent.
+  [[nodiscard]] bool accepts_ack(const PacketHeader& header) const {
+    return incarnation == header.incarnation &&
+           compute_distance(writes.get_next_sequence(), header.sequence) <= 0;
+  }
+  // Takes what any accepted ACK says of the peer.
+  void record_ack(const AckFields& ack, Picoseconds now) {
+    liveness.record_answer(now);
+    is_starting = false;
+    awaits_first_ack = awaits_first_ack && (ack.trimmed != 0 || ack.arrived == 0);
+    leaf_plane_count = ack.leaf_plane_count;
+    paths.sender_count =
+        std::min(ack.sender_count, PeerPaths::kMaxSenderCount) & PeerPaths::kMaxSenderCount;
+  }
+  void record_progress(const Profile& profile, Picoseconds now) {
+    liveness.record_progress(profile, now);
+    paths.has_verified_route = false;
+  }
+
   // A route whose probe was slow takes one packet, until that arrives or a faster route answers.
   [[nodiscard]] bool awaits_route() const {
     return liveness.is_silent() ||

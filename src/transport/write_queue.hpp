@@ -88,8 +88,10 @@ class WriteQueue {
   // Whether the write after the current one must wait for its completion.
   [[nodiscard]] bool is_next_write_blocked(const WritePool& pool) const;
 
+  // record_transmission for fewer packets than the current write has left.
+  void advance_sequence(std::uint32_t packet_count) { next_sequence_ += packet_count; }
   void record_transmission(WritePool& pool, std::uint32_t packet_count) {
-    next_sequence_ += packet_count;
+    advance_sequence(packet_count);
     if (next_sequence_ == pool[current_].get_end_sequence()) {
       start_write(pool, current_, pool[current_].next);
     }
@@ -124,6 +126,10 @@ class WriteQueue {
   // The write that holds `sequence`, or kNoIndex if that is acknowledged or was never sent.
   [[nodiscard]] std::uint32_t find_write(const WritePool& pool, std::uint32_t sequence) const;
 
+  // Whether there is an oldest write, and it has no unsent packet or may have been rejected.
+  [[nodiscard]] bool may_complete_oldest() const {
+    return oldest_ != current_ || (is_stopped_ && !is_empty());
+  }
   // Whether every packet of the oldest write is acknowledged. Requires !is_empty().
   [[nodiscard]] bool is_oldest_acknowledged(const WritePool& pool) const {
     return oldest_ != current_ &&

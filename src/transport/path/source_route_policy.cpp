@@ -12,17 +12,16 @@ namespace {
 // and steps once a stripe. Core links need the exact period, and keep their offset. The time that
 // ACKs took does not count: a NIC would skip a spine for it, and the skips of all NICs would drive
 // each queue like random arrivals.
-std::uint32_t get_scheduled_spine(const NicContext& nic, const RouteRequest& request,
-                                  Picoseconds start_time) {
+std::uint64_t compute_slot(const NicContext& nic, Picoseconds start_time) {
+  return static_cast<std::uint64_t>((start_time - nic.ports.get_control_time()) /
+                                    nic.profile->slot_time);
+}
+
+std::uint32_t get_scheduled_spine(const NicContext& nic, std::uint64_t slot, bool redraws_offset) {
   const Profile& profile = *nic.profile;
-  const auto slot = profile.paces_uplinks || request.is_core_paced
-                        ? request.paced_stripe_count
-                        : static_cast<std::uint64_t>((start_time - nic.ports.get_control_time()) /
-                                                     profile.slot_time);
   const std::uint64_t cycle = slot / profile.label_count;
   const std::uint32_t offset =
-      reduce_to_range(hash_values(profile.seed + nic.location.leaf,
-                                  request.peer_count > 1 && !request.is_core_paced ? cycle : 0),
+      reduce_to_range(hash_values(profile.seed + nic.location.leaf, redraws_offset ? cycle : 0),
                       profile.label_count);
   const auto position = static_cast<std::uint32_t>(slot - cycle * profile.label_count);
   return (nic.location.port * profile.port_stride + position + offset) % profile.label_count;
@@ -48,15 +47,19 @@ std::uint32_t get_scheduled_spine(const NicContext& nic, const RouteRequest& req
 
 // A port that idles for the slot of a retired route risks no queue. On a 1:1 leaf at full load the
 // queues of detours cost about two round trips, so the rest of the backlog must gain more.
-bool is_idling_cheap(const Profile& profile, const PathHealth& health,
-                     const RouteRequest& request) {
+bool is_idling_cheap(const Profile& profile, const PathHealth& health, std::int64_t nic_backlog) {
   const float retired_share = static_cast<float>(health.get_retired_link_count()) /
                               static_cast<float>(profile.port_count * profile.label_count);
   if (profile.paces_uplinks || profile.label_count > profile.topology->get_config().nics_per_leaf) {
     return retired_share <= 1.0F / 64;
   }
-  return retired_share <= 0.25F && retired_share * static_cast<float>(request.nic_backlog) <=
+  return retired_share <= 0.25F && retired_share * static_cast<float>(nic_backlog) <=
                                        2 * profile.byte_rate * convert_to_float(profile.round_trip);
+}
+
+// A NIC with idle slots, such as a sender of an incast, leaves room on every spine.
+bool has_idle_slot(const NicContext& nic, PlaneMask planes, Picoseconds now) {
+  return nic.ports.find_earliest_idle_time(planes) + nic.profile->packet_time <= now;
 }
 
 // Whether a busy port outside `request` has a route to the peer that is not retired. A ready one
@@ -66,10 +69,8 @@ bool has_busy_route(const NicContext& nic, const PathHealth& health, const PeerP
   const Profile& profile = *nic.profile;
   PlaneMask other_planes =
       PathHealth::get_usable_planes(paths, health.get_usable_planes(nic)) & ~request.ready.planes;
-  other_planes &= ~nic.ports
-                       .find_ready_ports(other_planes, request.now,
-                                         profile.send_ahead_time + profile.packet_time * 7 / 8)
-                       .planes;
+  other_planes &=
+      ~nic.ports.find_ready_ports(other_planes, request.now, profile.max_port_backlog).planes;
   for (std::uint32_t spine = 0; other_planes != 0 && spine < nic.profile->label_count; ++spine) {
     if ((other_planes & ~health.find_retired_routes(nic, paths, spine)) != 0) {
       return true;
@@ -119,7 +120,11 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
   std::uint32_t scheduled_spine =
       request.spines != nullptr && !request.is_core_paced ? request.spines->get_spine() : kNoIndex;
   if (scheduled_spine == kNoIndex) {
-    scheduled_spine = get_scheduled_spine(nic, request, start_time);
+    const std::uint64_t slot = profile.paces_uplinks || request.is_core_paced
+                                   ? request.paced_stripe_count
+                                   : compute_slot(nic, start_time);
+    scheduled_spine =
+        get_scheduled_spine(nic, slot, request.peer_count > 1 && !request.is_core_paced);
   }
   // A doubtful loss retires no route, and the timers can resonate with the cycle of the spines.
   if (scheduled_spine == request.lost_spine) [[unlikely]] {
@@ -144,16 +149,14 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
   if (request.is_core_paced && retired_planes != ready_planes) {
     return {ready_planes ^ retired_planes, scheduled_spine, retired_planes};
   }
-  // A NIC with idle slots, such as a sender of an incast, leaves room on every spine.
-  if (!profile.paces_uplinks &&
-      nic.ports.find_earliest_idle_time(retired_planes) + profile.packet_time <= request.now) {
+  if (!profile.paces_uplinks && has_idle_slot(nic, retired_planes, request.now)) {
     const std::uint32_t spine = nic.draw_label();
     if (is_usable_detour(nic, health, paths, spine, ready_planes)) {
       return {ready_planes, spine};
     }
   }
-  const bool is_loss_small =
-      !spine_weights_.has_throttled_route() && is_idling_cheap(profile, health, request);
+  const bool is_loss_small = !spine_weights_.has_throttled_route() &&
+                             is_idling_cheap(profile, health, request.nic_backlog);
   if (!is_loss_small && !profile.paces_uplinks) {
     detour_limiter_.allocate_state(profile);
   }
@@ -174,6 +177,27 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
   }
   return has_busy_route(nic, health, paths, request) ? Route{0, scheduled_spine, ready_planes}
                                                      : Route{ready_planes, nic.draw_label()};
+}
+
+std::uint32_t SourceRoutePolicy::find_shared_spine(const NicContext& nic, Picoseconds start_time,
+                                                   std::uint32_t peer_count) const {
+  return has_latin_square_
+             ? kNoIndex
+             : get_scheduled_spine(nic, compute_slot(nic, start_time), peer_count > 1);
+}
+
+PlaneMask SourceRoutePolicy::take_plain_route(const NicContext& nic, const PathHealth& health,
+                                              const PeerPaths& paths, PlaneMask planes,
+                                              std::uint32_t spine, std::int64_t nic_backlog,
+                                              Picoseconds now) {
+  const PlaneMask retired_planes = health.find_retired_routes(nic, paths, spine) & planes;
+  if (retired_planes != 0 && (retired_planes == planes || has_idle_slot(nic, retired_planes, now) ||
+                              !is_idling_cheap(*nic.profile, health, nic_backlog))) [[unlikely]] {
+    return 0;
+  }
+  detour_limiter_.record_unused_slots(spine,
+                                      paths.leaf == nic.location.leaf ? planes : retired_planes);
+  return planes ^ retired_planes;
 }
 
 Route SourceRoutePolicy::select_detour(NicContext& nic, const PathHealth& health,

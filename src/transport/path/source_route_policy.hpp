@@ -22,11 +22,26 @@ class SourceRoutePolicy : public PathPolicyBase {
   [[nodiscard]] Route select_route(NicContext& nic, const PathHealth& health,
                                    SendConnection& connection, const RouteRequest& request);
   void record_route(const Profile& profile, const RouteRequest& request, const Route& route) const;
+  // These two are a shortcut of the two above, with Profile::has_plain_sender, for new data. The
+  // first is for a write without spines of its own, and returns kNoIndex if record_route would give
+  // it some.
+  [[nodiscard, gnu::noinline]] std::uint32_t find_shared_spine(const NicContext& nic,
+                                                               Picoseconds start_time,
+                                                               std::uint32_t peer_count) const;
+  // Returns the subset of `planes` that sends through `spine`; the other ports idle. Returns 0,
+  // with nothing changed, if the route needs select_route.
+  [[nodiscard]] PlaneMask take_plain_route(const NicContext& nic, const PathHealth& health,
+                                           const PeerPaths& paths, PlaneMask planes,
+                                           std::uint32_t spine, std::int64_t nic_backlog,
+                                           Picoseconds now);
   void record_report(NicContext& nic, const StripeReport& report) {
     if (!nic.profile->weighs_spines || record_spine_report(nic, report)) [[likely]] {
-      detour_limiter_.record_marks(report.stripe.label, report.stripe.planes,
-                                   report.header.ack.marked | report.outcomes.trimmed);
+      record_marks(report.stripe, report.header.ack.marked | report.outcomes.trimmed);
     }
+  }
+  // The `members` of `stripe` were marked or trimmed.
+  void record_marks(const SentStripe& stripe, MemberMask members) {
+    detour_limiter_.record_marks(stripe.label, stripe.planes, members);
   }
   void prefetch_report(const SentStripe& stripe, const AckFields& ack) const {
     detour_limiter_.prefetch_marks(stripe.label, stripe.planes, ack.marked | ack.trimmed);

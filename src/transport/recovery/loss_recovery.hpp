@@ -91,6 +91,13 @@ class LossRecovery {
 
   // Records `stripe`, starts its timer and returns its id.
   std::uint32_t add_stripe(SendConnection& connection, const SentStripe& stripe) {
+    return emplace_stripe(connection, [&](SentStripe& record) { record = stripe; });
+  }
+  // See SentStripes::emplace_stripe.
+  template <typename Fill>
+  std::uint32_t emplace_stripe(SendConnection& connection, Fill fill) {
+    const std::uint32_t stripe_id = stripes_.emplace_stripe(fill, connection.paths.is_in_own_pod);
+    const SentStripe& stripe = stripes_[stripe_id];
     if (unacknowledged_count_ == 0) {
       for (RttEstimator& rtt : rtts_) {
         rtt.record_start(stripe.send_time);
@@ -99,7 +106,7 @@ class LossRecovery {
     connection.flight.packet_count =
         static_cast<std::uint16_t>(connection.flight.packet_count + count_bits(stripe.outstanding));
     unacknowledged_count_ += count_bits(stripe.outstanding);
-    const std::uint32_t stripe_id = stripes_.add_stripe(stripe, connection.paths.is_in_own_pod);
+
     if (get_rtt_index(connection) == kTimelyRttIndex) [[unlikely]] {
       stripes_.set_timer(stripe_id, stripe.send_time + get_rtt(connection).get_query_timeout());
     }
@@ -124,7 +131,11 @@ class LossRecovery {
   void discard_stripe(std::uint32_t stripe_id);
   // Call after each change of the packets in flight.
   void track_cumulative_sequence(SendConnection& connection, std::uint32_t connection_index,
-                                 Picoseconds now);
+                                 Picoseconds now) {
+    if (connection.flight.packet_count == 0 && connection.writes.has_unacknowledged_packets()) {
+      track_missing_packet(connection, connection_index, now);
+    }
+  }
 
   // Resolves what the cumulative sequence covers of the stripes before `stripe` in its train.
   void resolve_train(SendConnection& connection, const SentStripe& stripe);
@@ -133,6 +144,16 @@ class LossRecovery {
                                       const AckFields& ack);
   // Returns the members that the receiver has not placed.
   MemberMask apply_ack(const Context& context, const AckFields& ack, const AckResult& result);
+
+  // These three are a shortcut of the two above, for an ACK that completes its stripe while
+  // PathHealth::has_plain_routes(). The first returns the skew of its members in picoseconds, or
+  // nothing on any sign of a delay. The others require that it has returned `skew`.
+  [[nodiscard]] std::optional<float> find_timely_skew(const Context& context,
+                                                      const SentStripe& stripe,
+                                                      const AckFields& ack) const;
+  [[nodiscard]] AckResult measure_plain_ack(const Context& context, std::uint32_t stripe_id,
+                                            const AckFields& ack, float skew);
+  void resolve_stripe(SendConnection& connection, std::uint32_t stripe_id);
 
   [[nodiscard]] std::optional<std::uint32_t> poll_expired_stripe(Picoseconds now) {
     return stripes_.poll_expired_stripe(now);
@@ -180,7 +201,10 @@ class LossRecovery {
   [[nodiscard]] RttEstimator& get_shared_rtt(const SendConnection& connection) {
     return rtts_[connection.paths.is_in_own_pod ? 1 : 0];
   }
+  [[gnu::noinline]] void track_missing_packet(SendConnection& connection,
+                                              std::uint32_t connection_index, Picoseconds now);
   MemberMask record_rtt(const Context& context, const AckFields& ack, AckResult& result);
+  void record_majority_rtt(const Context& context, Picoseconds send_time, float rtt);
   void update_timers(const Context& context, const SentStripe& stripe, float skew);
   void resolve_members(SendConnection& connection, SentStripe& stripe, MemberMask members);
   void release_if_resolved(std::uint32_t stripe_id);

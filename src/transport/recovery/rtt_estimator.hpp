@@ -35,6 +35,8 @@ class RttEstimator {
   void record_start(Picoseconds send_time) { start_time_ = send_time; }
   // Call before each sample, with the time at which its stripe was sent.
   void revalidate_peak(const Profile& profile, Picoseconds send_time, Picoseconds now);
+  // The same for a round trip within the loss deadline, unless has_fault_peak().
+  void record_timely_ack(Picoseconds now) { last_sample_time_ = now; }
   void record_sample(const Sample& sample);
   // Raises the loss timeout above `rtt`, which is that of the only route known to work.
   void record_probe_rtt(const Profile& profile, Picoseconds rtt, Picoseconds now);

@@ -2,17 +2,6 @@
 
 namespace spray::transport {
 
-std::uint32_t SentStripes::add_stripe(const SentStripe& stripe, bool is_in_own_pod) {
-  const std::uint32_t stripe_id = stripes_.allocate();
-  const auto generation = static_cast<std::uint16_t>(stripes_[stripe_id].generation + 1);
-  stripes_[stripe_id] = stripe;
-  stripes_[stripe_id].generation = generation;
-  ExpiryQueue& queue = queues_[is_in_own_pod ? 1 : 0];
-  queue.send_order.append() = {stripe_id, generation};
-  next_deadline_ = std::min(next_deadline_, stripe.send_time + queue.expiry_age);
-  return stripe_id;
-}
-
 void SentStripes::release_stripe(std::uint32_t stripe_id) {
   stripes_.release(stripe_id);
   update_deadline();
