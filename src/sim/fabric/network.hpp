@@ -74,6 +74,7 @@ class Network {
     return output.deepest_port_count != 0 || !watched_targets_.find_link_faults(link).empty();
   }
 
+  [[nodiscard]] bool has_trace() const { return trace_.observer != nullptr; }
   [[nodiscard]] bool is_traced(const transport::PacketHeader& header) const {
     return trace_.observer && std::minmax(header.source, header.destination) ==
                                   std::minmax(trace_.source, trace_.destination);

@@ -9,7 +9,9 @@ namespace spray::fabric {
 NicPortGroup::NicPortGroup(const Network& network, std::uint32_t leaf)
     : plane_count_(network.config.plane_count),
       cable_stride_(
-          network.hardware.get_cable_spread(Hop::kNicToLeaf) == Picoseconds{0} ? 0 : plane_count_) {
+          network.hardware.get_cable_spread(Hop::kNicToLeaf) == Picoseconds{0} ? 0 : plane_count_),
+      allows_plain_stripes_(!network.has_entropy_labels && !network.has_trace()),
+      hop_key_(make_order_key(network.get_hop_delay(Hop::kNicToLeaf), 0)) {
   static_assert(kMaxHardwareDelay <= CableDelay::max());
   const std::span<const NicId> nics = network.topology.get_leaf_nics(leaf);
   idle_times_.resize(nics.size() * plane_count_);
@@ -26,6 +28,8 @@ NicPortGroup::NicPortGroup(const Network& network, std::uint32_t leaf)
 }
 
 void NicPortGroup::begin_window(const LeafLinks& links) {
+  max_end_time_ = links.window_faults.end - links.network->get_hop_delay(Hop::kNicToLeaf) -
+                  links.network->hardware.get_cable_spread(Hop::kNicToLeaf);
   background_planes_ = 0;
   if (!has_faults_ && links.window_faults.measured.empty()) {
     return;
@@ -68,11 +72,10 @@ void NicPortGroup::update_background_seeds(std::uint32_t plane, const LeafLinks&
   }
 }
 
-PlaneMask NicPortGroup::find_background_hits(const SendRequest& request, PlaneMask planes,
+PlaneMask NicPortGroup::find_background_hits(std::uint32_t nic_index, PlaneMask planes,
                                              Picoseconds ready_time) {
-  const std::uint64_t* const seeds =
-      &background_seeds_[std::size_t{request.nic_index} * plane_count_];
-  const Picoseconds* const idle_times = get_idle_times(request.nic_index);
+  const std::uint64_t* const seeds = &background_seeds_[std::size_t{nic_index} * plane_count_];
+  const Picoseconds* const idle_times = get_idle_times(nic_index);
   PlaneMask hit_planes = 0;
   visit_planes(planes, [&](std::uint32_t plane) {
     hit_planes |= PlaneMask{background_losses_[plane].may_hit(
