@@ -14,19 +14,8 @@ using fabric::Packet;
 namespace {
 
 constexpr std::ptrdiff_t kPrefetchDistance = 16;
-constexpr std::size_t kGatherDistance = 32;
 // With fewer packets than this share of the table's entries, a scan of the table costs too much.
 constexpr std::size_t kEntriesPerSparsePacket = 4;
-
-template <typename Object>
-[[gnu::always_inline]] inline void store_object(Object& destination, const Object& source,
-                                                bool is_streamed) {
-  if (is_streamed) {
-    stream_object(destination, source);
-  } else {
-    destination = source;
-  }
-}
 
 // GCC would assemble a modified Packet on the stack.
 using PacketVector [[gnu::vector_size(sizeof(Packet)), gnu::may_alias]] = std::uint32_t;
@@ -203,6 +192,7 @@ void BatchBuilder::copy_stripes(const fabric::StripeTable& stripes, Outbox& outb
   const bool is_streamed = stripes.exceeds_cache() && !outbox.is_transient;
   stripes.prefetch_table_pages();
   prefetch_pages(output_stripes_);
+  prefetch_pages(output_packets_);
   for (const std::uint32_t& stripe : used_stripes_) {
     prefetch_line(&stripes.get_stripe(
         *std::min(&stripe + kPrefetchDistance, &std::as_const(used_stripes_).end()[-1])));
@@ -210,34 +200,32 @@ void BatchBuilder::copy_stripes(const fabric::StripeTable& stripes, Outbox& outb
     const std::uint32_t packet_count = uses[stripe].packet;
     uses[stripe] = {.packet = destination.packet,
                     .batch_index = destination.stripe - destination.first_stripe};
+    // For copy_packets.
+    prefetch_line<CacheLevel::kL2>(&output_packets_[destination.packet]);
     destination.packet += packet_count;
-    store_object(output_stripes_[destination.stripe++], stripes.get_stripe(stripe), is_streamed);
+    prefetch_line<CacheLevel::kL2>(&output_packets_[destination.packet - 1]);
+    if (transport::Stripe& copy = output_stripes_[destination.stripe++]; is_streamed) {
+      stream_object(copy, stripes.get_stripe(stripe));
+    } else {
+      copy = stripes.get_stripe(stripe);
+    }
   }
 }
 
-// Scatters pointers and gathers the packets, so that the outbox, which is not in the cache, is
-// written in order.
 void BatchBuilder::copy_packets(fabric::StripeTable& stripes, Outbox& outbox) {
   StripeUse* const uses = stripe_uses_.data();
   const std::uint32_t* const targets = stripes.get_targets();
-  sources_.resize(output_packets_.size() + kGatherDistance);
-  const Packet** source = sources_.begin();
-  prefetch_pages(sources_);
-  for (const fabric::Buffer<Packet>* packets : inputs_) {
-    prefetch_pages(*packets);
-    fabric::visit_packets(
-        *packets, [=](const Packet& packet) { source[uses[packet.stripe].packet++] = &packet; });
-  }
-  prefetch_pages(output_packets_);
-  const bool is_streamed = stripes.exceeds_cache() && !outbox.is_transient;
-  for (Packet& copy : output_packets_) {
-    prefetch_line(source[kGatherDistance]);
-    const Packet& packet = **source++;
-    auto words = std::bit_cast<PacketVector>(packet);
-    words[offsetof(Packet, stripe) / sizeof(packet.stripe)] = uses[packet.stripe].batch_index;
-    store_object(reinterpret_cast<PacketVector&>(copy), words, is_streamed);
-  }
   for (fabric::Buffer<Packet>* packets : inputs_) {
+    prefetch_pages(*packets);
+    fabric::visit_packets(*packets, [uses, output = output_packets_.data()](const Packet& packet) {
+      StripeUse& use = uses[packet.stripe];
+      auto words = std::bit_cast<PacketVector>(packet);
+      words[offsetof(Packet, stripe) / sizeof(packet.stripe)] = use.batch_index;
+      Packet* const copy = &output[use.packet++];
+      // Stores load their lines one after another, in program order; prefetches overlap.
+      prefetch_line(copy);
+      *reinterpret_cast<PacketVector*>(copy) = words;
+    });
     packets->clear();
   }
   for (const Packet& packet : attached_packets_) {

@@ -80,7 +80,6 @@ class BatchBuilder {
   std::vector<StripeUse> stripe_uses_;  // By index in the leaf's StripeTable; zero between calls.
   fabric::Buffer<std::uint32_t> used_stripes_;
   fabric::Buffer<fabric::Packet> attached_packets_;
-  fabric::Buffer<const fabric::Packet*> sources_;  // Of each packet of the outbox.
   std::span<transport::Stripe> output_stripes_;
   std::span<fabric::Packet> output_packets_;
   std::vector<Batch> batches_;
