@@ -24,6 +24,8 @@ namespace spray::engine {
 // command names, and emit_batches, all with the same workspace.
 class Leaf {
  public:
+  static constexpr std::uint32_t kWindowStepCount = 3;
+
   // `model` must outlive the leaf.
   Leaf(const Model& model, std::uint32_t leaf);
   Leaf(const Leaf&) = delete;
@@ -39,6 +41,11 @@ class Leaf {
   // `faults` are those of all leaves.
   void run_window(Picoseconds start_time, const fabric::WindowFaults& faults, Workspace& workspace,
                   WindowPart part = WindowPart::kWhole);
+  // The same in kWindowStepCount calls, with `step` from 0 on. They may come from different
+  // threads.
+  void run_window_step(std::uint32_t step, Picoseconds start_time,
+                       const fabric::WindowFaults& faults, Workspace& workspace,
+                       WindowPart part = WindowPart::kWhole);
   void cancel_blocked_writes() { nics_.cancel_blocked_writes(); }
   [[nodiscard]] metrics::ResultChunk end_step(Picoseconds next_start_time);
 
@@ -68,12 +75,28 @@ class Leaf {
  private:
   static constexpr std::size_t kTierCount = metrics::kLeafPortTierCount;
 
+  // The arguments of run_window.
+  struct WindowRun {
+    Picoseconds start_time;
+    WindowPart part;
+    Picoseconds duration;
+    Workspace* workspace;
+  };
+
   template <typename Archive>
   void visit_members(Archive& archive);
 
   [[nodiscard]] std::vector<fabric::SwitchPorts>& get_ports(metrics::PortTier tier) {
     return ports_[static_cast<std::size_t>(tier)];
   }
+  void run_first_half(const WindowRun& run);
+  void run_second_half(const WindowRun& run);
+  void run_uplinks(const WindowRun& run);
+  [[nodiscard]] Picoseconds get_horizon(const WindowRun& run, metrics::PortTier tier) const;
+  // `period` is the time from the last horizon of `ports` to `horizon`.
+  void run_ports(const WindowRun& run, fabric::SwitchPorts& ports, Picoseconds horizon,
+                 Picoseconds period, fabric::Buffer<fabric::Packet>& arrivals,
+                 std::span<fabric::Buffer<fabric::Packet>> outputs);
   void receive_stripes(const Batch& batch, Workspace& workspace);
   void receive_packets(const Batch& batch, Workspace& workspace);
   // Takes `packets`, which have left the uplinks.

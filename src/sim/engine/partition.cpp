@@ -22,6 +22,8 @@ constexpr std::uint32_t kLeafStateVersion = 9;
 
 // A round that is expected to take less than this is not worth waking other threads for.
 constexpr std::chrono::microseconds kMinParallelDuration{20};
+// A leaf whose window takes longer has outgrown a core's cache, and loses nothing on another core.
+constexpr std::chrono::microseconds kMinSuspendableDuration{500};
 
 // The batches that one thread has emitted for the partition's leaves in one round.
 struct Mailbox {
@@ -37,14 +39,14 @@ struct Mailbox {
 };
 
 struct alignas(64) ThreadState {
-  ThreadState(const fabric::Network& network, std::size_t slot_count) : workspace(network) {
+  explicit ThreadState(std::size_t slot_count) {
     for (Mailbox& mailbox : mailboxes) {
       mailbox.batches.resize(slot_count);
     }
   }
 
-  Workspace workspace;
-  std::array<Mailbox, 2> mailboxes;  // By the parity of the round that reads them.
+  std::unique_ptr<Workspace> workspace;  // Null while a leaf has it.
+  std::array<Mailbox, 2> mailboxes;      // By the parity of the round that reads them.
   Outbox transient_outbox{.is_transient = true};
   std::vector<Batch> local_batches;
   std::vector<Batch> remote_batches;
@@ -57,6 +59,8 @@ struct alignas(64) Slot {
   std::uint32_t leaf_index = 0;
   RoundStatus status;
   std::chrono::nanoseconds duration{0};  // Of the leaf's last round.
+  bool is_suspendable = false;           // In this round, between the steps of its window.
+  std::unique_ptr<Workspace> workspace;  // Between those steps.
   bool expects_inbound = false;          // From other partitions.
   std::array<Outbox, 2> local_outboxes;  // With transient outboxes; by parity.
 };
@@ -85,7 +89,11 @@ struct Partition::Implementation {
   }
 
   // Queues the leaves that have work in the round; returns whether to run them in parallel.
-  bool queue_leaves(const RoundCommand& command);
+  bool queue_leaves(const RoundCommand& command, bool allows_suspension);
+  // Gives `thread` a spare workspace if it has none.
+  Workspace& get_workspace(ThreadState& thread);
+  // Makes the workspace of `slot` that of `thread`.
+  void resume_leaf(Slot& slot, ThreadState& thread);
   // `loader` may be null.
   void receive_batches(std::uint32_t slot, bool runs_window, std::uint32_t thread,
                        const InboundLoader* loader);
@@ -95,6 +103,8 @@ struct Partition::Implementation {
   void emit_batches(Slot& slot, ThreadState& thread, const OutboundHandler& handle_outbound);
   void run_leaf(std::uint32_t slot, std::uint32_t thread_index, const RoundCommand& command,
                 const OutboundHandler& handle_outbound);
+  // For a suspendable leaf. Returns whether a step follows.
+  bool run_window_step(std::uint32_t slot_index, std::uint32_t step, std::uint32_t thread_index);
 
   const Model* model;
   InboundLoader load_inbound;
@@ -109,6 +119,8 @@ struct Partition::Implementation {
   std::size_t fault_count;
   std::optional<Window> window;  // Of the last kRunWindow round.
   std::mutex save_mutex;         // Guards the first thread's workspace in save_leaf.
+  std::mutex spare_mutex;
+  std::vector<std::unique_ptr<Workspace>> spare_workspaces;
   ThreadPool pool;
 };
 
@@ -124,7 +136,7 @@ Partition::Implementation::Implementation(const Model& shared_model,
           std::max<std::size_t>(1, std::min<std::size_t>(thread_count, leaves.size())))) {
   threads.reserve(pool.get_thread_count());
   for (std::uint32_t thread = 0; thread < pool.get_thread_count(); ++thread) {
-    threads.emplace_back(model->network, slots.size());
+    threads.emplace_back(slots.size());
   }
   std::vector<std::uint32_t> sorted_leaves(leaves.begin(), leaves.end());
   std::ranges::sort(sorted_leaves);
@@ -145,7 +157,7 @@ Partition::Implementation::Implementation(const Model& shared_model,
       /*is_parallel=*/true);
 }
 
-bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
+bool Partition::Implementation::queue_leaves(const RoundCommand& command, bool allows_suspension) {
   for (ThreadState& thread : threads) {
     for (const std::uint32_t slot : thread.mailboxes[parity].used_slots) {
       has_inbound[slot] = 1;
@@ -165,11 +177,15 @@ bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
       expected_duration += slots[slot].duration;
     }
   }
-  // A leaf that takes far longer than the others must start first.
+  // A leaf that takes far longer than the others must start first, and never wait.
   const auto long_slots = std::ranges::partition(queued_slots, [&](std::uint32_t slot) {
     return slots[slot].duration * queued_slots.size() < expected_duration * 5 / 4;
   });
   std::ranges::sort(long_slots, {}, [&](std::uint32_t slot) { return slots[slot].duration; });
+  for (const std::uint32_t& slot : queued_slots) {
+    slots[slot].is_suspendable = allows_suspension && &slot < long_slots.data() &&
+                                 slots[slot].duration >= kMinSuspendableDuration;
+  }
   std::ranges::reverse(queued_slots);
   for (const std::uint32_t slot : queued_slots) {
     pool.add_task(slot, get_home_thread(slot));
@@ -177,10 +193,31 @@ bool Partition::Implementation::queue_leaves(const RoundCommand& command) {
   return !skips_idle_leaves || expected_duration >= kMinParallelDuration;
 }
 
+Workspace& Partition::Implementation::get_workspace(ThreadState& thread) {
+  if (thread.workspace == nullptr) {
+    const std::lock_guard lock(spare_mutex);
+    if (spare_workspaces.empty()) {
+      thread.workspace = std::make_unique<Workspace>(model->network);
+    } else {
+      thread.workspace = std::move(spare_workspaces.back());
+      spare_workspaces.pop_back();
+    }
+  }
+  return *thread.workspace;
+}
+
+void Partition::Implementation::resume_leaf(Slot& slot, ThreadState& thread) {
+  if (thread.workspace != nullptr) {
+    const std::lock_guard lock(spare_mutex);
+    spare_workspaces.push_back(std::move(thread.workspace));
+  }
+  thread.workspace = std::move(slot.workspace);
+}
+
 void Partition::Implementation::receive_batches(std::uint32_t slot, bool runs_window,
                                                 std::uint32_t thread, const InboundLoader* loader) {
   Leaf& leaf = *slots[slot].leaf;
-  Workspace& workspace = threads[thread].workspace;
+  Workspace& workspace = get_workspace(threads[thread]);
   workspace.inbound_batches.clear();
   for (ThreadState& sender : threads) {
     for (const Batch& batch : sender.mailboxes[parity].batches[slot]) {
@@ -208,7 +245,7 @@ void Partition::Implementation::emit_batches(Slot& slot, ThreadState& thread,
                                              const OutboundHandler& handle_outbound) {
   const bool is_transient = !allocate_outbox && 2 * slots.size() <= slot_indices.size();
   const std::span<const Batch> batches = slot.leaf->emit_batches(
-      thread.workspace, is_transient ? &thread.transient_outbox : nullptr, allocate_outbox);
+      *thread.workspace, is_transient ? &thread.transient_outbox : nullptr, allocate_outbox);
   thread.has_emitted |= !batches.empty();
   const auto add_local_batch = [&](const Batch& batch) {
     thread.mailboxes[parity ^ 1].add_batch(slot_indices[batch.destination_leaf], batch);
@@ -246,7 +283,7 @@ void Partition::Implementation::run_leaf(std::uint32_t slot, std::uint32_t threa
       leaf.start_step(command.step, command.time);
       break;
     case RoundKind::kRunWindow:
-      leaf.run_window(command.time, window->get_faults(), thread.workspace);
+      leaf.run_window(command.time, window->get_faults(), *thread.workspace);
       break;
     case RoundKind::kCancelBlocked:
       leaf.cancel_blocked_writes();
@@ -260,6 +297,29 @@ void Partition::Implementation::run_leaf(std::uint32_t slot, std::uint32_t threa
   }
   emit_batches(slots[slot], thread, handle_outbound);
   slots[slot].duration = std::chrono::steady_clock::now() - start_time;
+}
+
+bool Partition::Implementation::run_window_step(std::uint32_t slot_index, std::uint32_t step,
+                                                std::uint32_t thread_index) {
+  const auto start_time = std::chrono::steady_clock::now();
+  Slot& slot = slots[slot_index];
+  ThreadState& thread = threads[thread_index];
+  if (step == 0) {
+    slot.duration = {};
+    receive_batches(slot_index, /*runs_window=*/true, thread_index, take_loader(slot_index));
+  } else {
+    resume_leaf(slot, thread);
+  }
+  slot.leaf->run_window_step(step, window->get_start_time(), window->get_faults(),
+                             *thread.workspace);
+  const bool has_next_step = step + 1 < Leaf::kWindowStepCount;
+  if (has_next_step) {
+    slot.workspace = std::move(thread.workspace);
+  } else {
+    emit_batches(slot, thread, {});
+  }
+  slot.duration += std::chrono::steady_clock::now() - start_time;
+  return has_next_step;
 }
 
 Partition::Partition(const Model& model, std::span<const std::uint32_t> leaves,
@@ -303,9 +363,9 @@ void Partition::run_half_window(std::uint32_t leaf, std::uint32_t thread, const 
   Slot& slot = self.slots[slot_index];
   ThreadState& state = self.threads[thread];
   self.receive_batches(slot_index, /*runs_window=*/true, thread, &load_inbound);
-  slot.leaf->run_window(window.get_start_time(), window.get_faults(), state.workspace, part);
+  slot.leaf->run_window(window.get_start_time(), window.get_faults(), *state.workspace, part);
   const std::span<const Batch> batches =
-      slot.leaf->emit_batches(state.workspace, &state.transient_outbox);
+      slot.leaf->emit_batches(*state.workspace, &state.transient_outbox);
   slot.status = slot.leaf->get_status();
   handle_outbound({leaf, slot.status, batches, batches});
 }
@@ -319,10 +379,17 @@ RoundStatus Partition::run_round(const RoundCommand& command,
   } else if (command.kind == RoundKind::kEndStep) {
     self.results.resize(self.slots.size());
   }
-  const bool is_parallel = self.queue_leaves(command);
-  self.pool.run_tasks(
-      [&](std::uint32_t slot, std::uint32_t thread) {
+  // Suspension would delay the batches that `handle_outbound` sends to other processes.
+  const bool is_parallel =
+      self.queue_leaves(command, command.kind == RoundKind::kRunWindow && !handle_outbound &&
+                                     self.threads.size() > 1);
+  self.pool.run_task_steps(
+      [&](std::uint32_t slot, std::uint32_t step, std::uint32_t thread) {
+        if (self.slots[slot].is_suspendable) {
+          return self.run_window_step(slot, step, thread);
+        }
         self.run_leaf(slot, thread, command, handle_outbound);
+        return false;
       },
       is_parallel);
   self.parity ^= 1;

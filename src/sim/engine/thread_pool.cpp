@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <chrono>
 #include <system_error>
 #include <utility>
@@ -50,6 +51,15 @@ void ThreadPool::add_task(std::uint32_t task, std::uint32_t home_thread) {
 }
 
 void ThreadPool::run_tasks(const TaskFunction& function, bool is_parallel) {
+  run_task_steps(
+      [&](std::uint32_t task, std::uint32_t /*step*/, std::uint32_t thread) {
+        function(task, thread);
+        return false;
+      },
+      is_parallel);
+}
+
+void ThreadPool::run_task_steps(const StepFunction& function, bool is_parallel) {
   std::uint32_t task_count = 0;
   for (const TaskQueue& queue : queues_) {
     task_count += static_cast<std::uint32_t>(queue.tasks.size());
@@ -100,22 +110,65 @@ void ThreadPool::drain_queues(std::uint32_t thread) {
       if (remaining_count <= 0) {
         break;
       }
-      try {
-        if (!has_error_) {
-          (*function_)(queue.tasks.end()[-remaining_count], thread);
-        }
-      } catch (...) {
-        if (!has_error_.exchange(true)) {
-          error_ = std::current_exception();
-        }
-      }
-      ++task_count;
+      task_count += run_steps({queue.tasks.end()[-remaining_count], 0}, thread) ? 1 : 0;
     }
+  }
+  while (const std::optional<TaskProgress> progress = take_suspended_task()) {
+    task_count += run_steps(*progress, thread) ? 1 : 0;
   }
   if (task_count != 0 && unfinished_task_count_.fetch_sub(task_count) == task_count) {
     ++finished_batch_count_;
     finished_batch_count_.notify_one();
   }
+}
+
+bool ThreadPool::run_steps(TaskProgress progress, std::uint32_t thread) {
+  try {
+    while (!has_error_ && (*function_)(progress.task, progress.step++, thread)) {
+      if (try_suspend_task(progress)) {
+        return false;
+      }
+    }
+  } catch (...) {
+    if (!has_error_.exchange(true)) {
+      error_ = std::current_exception();
+    }
+  }
+  return true;
+}
+
+bool ThreadPool::try_suspend_task(TaskProgress progress) {
+  std::int64_t unclaimed_count = 0;
+  for (const TaskQueue& queue : queues_) {
+    unclaimed_count += std::max<std::int64_t>(queue.remaining_count, 0);
+    if (unclaimed_count > thread_count_) {
+      return false;
+    }
+  }
+  const std::lock_guard lock(suspension_mutex_);
+  if (unclaimed_count == 0 &&
+      (suspended_tasks_.empty() || suspended_tasks_.back().step >= progress.step)) {
+    return false;
+  }
+  suspended_tasks_.insert(std::ranges::lower_bound(suspended_tasks_, progress.step,
+                                                   std::ranges::greater{}, &TaskProgress::step),
+                          progress);
+  ++suspended_count_;
+  return true;
+}
+
+std::optional<ThreadPool::TaskProgress> ThreadPool::take_suspended_task() {
+  if (suspended_count_ == 0) {
+    return std::nullopt;
+  }
+  const std::lock_guard lock(suspension_mutex_);
+  if (suspended_tasks_.empty()) {
+    return std::nullopt;
+  }
+  const TaskProgress progress = suspended_tasks_.back();
+  suspended_tasks_.pop_back();
+  --suspended_count_;
+  return progress;
 }
 
 void wait_for_change(const std::atomic<std::uint32_t>& value, std::uint32_t old_value,

@@ -5,6 +5,8 @@
 #include <exception>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <span>
 #include <thread>
 #include <vector>
@@ -20,6 +22,9 @@ void wait_for_change(const std::atomic<std::uint32_t>& value, std::uint32_t old_
 class ThreadPool {
  public:
   using TaskFunction = std::function<void(std::uint32_t task, std::uint32_t thread)>;
+  // Runs step `step` of `task`, from 0 on. Returns whether the task has another.
+  using StepFunction =
+      std::function<bool(std::uint32_t task, std::uint32_t step, std::uint32_t thread)>;
 
   explicit ThreadPool(std::uint32_t thread_count);
   ThreadPool(const ThreadPool&) = delete;
@@ -33,10 +38,19 @@ class ThreadPool {
   void add_task(std::uint32_t task, std::uint32_t home_thread);
 
   // Runs the queued tasks, all on the calling thread unless `is_parallel`. If a task throws, skips
-  // those that have not started and rethrows the exception.
+  // what has not started and rethrows the exception.
   void run_tasks(const TaskFunction& function, bool is_parallel);
+  // The same for tasks with several steps, which may run on different threads. Once no more tasks
+  // are unclaimed than there are threads, a task yields after each step to any that has run fewer,
+  // so that the threads finish together.
+  void run_task_steps(const StepFunction& function, bool is_parallel);
 
  private:
+  struct TaskProgress {
+    std::uint32_t task;
+    std::uint32_t step;  // The next.
+  };
+
   struct alignas(64) TaskQueue {
     // The unclaimed tasks are the last `remaining_count`; zero or less between batches.
     std::atomic<std::int64_t> remaining_count{0};
@@ -46,11 +60,20 @@ class ThreadPool {
   void stop_workers();
   void run_worker(std::uint32_t thread);
   void drain_queues(std::uint32_t thread);
+  // Returns false if the task is suspended, and true if it has ended.
+  bool run_steps(TaskProgress progress, std::uint32_t thread);
+  // Returns false if the task should continue instead.
+  bool try_suspend_task(TaskProgress progress);
+  // The one that has run the fewest steps.
+  std::optional<TaskProgress> take_suspended_task();
 
   std::uint32_t thread_count_;
   bool has_spare_cores_;
   std::vector<TaskQueue> queues_;
-  const TaskFunction* function_ = nullptr;
+  const StepFunction* function_ = nullptr;
+  std::mutex suspension_mutex_;
+  std::vector<TaskProgress> suspended_tasks_;  // In descending order of `step`.
+  std::atomic<std::size_t> suspended_count_{0};
   std::exception_ptr error_;
   std::atomic<bool> has_error_{false};
   std::atomic<bool> is_stopping_{false};

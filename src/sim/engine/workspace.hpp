@@ -12,7 +12,7 @@
 namespace spray::engine {
 
 // The buffers between the stages of one leaf's round. They are empty between rounds, so one set
-// serves all the leaves of a thread and stays in that core's cache.
+// serves one leaf after another and stays in that core's cache.
 struct Workspace {
   explicit Workspace(const fabric::Network& network)
       : nic_arrivals(fabric::count_nic_blocks(network.config)),

@@ -220,6 +220,15 @@ TEST(DeterminismTest, ThreadCountDoesNotChangeResults) {
   check_random_scenarios(fuzz::kFirstGraphSeed + 1000, 10, check);
 }
 
+// The windows of leaves this busy move between threads.
+TEST(DeterminismTest, SuspendedWindowsDoNotChangeResults) {
+  const Scenario scenario = parse_scenario(R"(
+    fabric = { hosts = 40, nics_per_leaf = 64 }
+    traffic = [{ pattern = "all-to-all", size = "64KiB", jitter = "2us" }]
+    fault = [{ target = "fabric-link", kind = "drop", probability = 0.02, count = 8 }])");
+  expect_same_results(run_staged(scenario, 3), run_staged(scenario, 1));
+}
+
 TEST(DeterminismTest, VectorInstructionsDoNotChangeResults) {
   const auto check = [](const Scenario& scenario) {
     Model model(scenario);
