@@ -166,6 +166,7 @@ void EpochDriver::adopt_plan(Plan plan, Clock::time_point now) {
   plan_.committed_step_count = directory_.get_writer().get_finished_step_count();
   is_running_ = is_state_sound_ = true;
   catch_up_start_time_ = plan_.continued_epoch != 0 ? std::optional(now) : std::nullopt;
+  pending_move_.reset();
   has_restore_failed_ = has_new_failure_ = false;
   step_reports_.clear();
   stuck_reports_.clear();
@@ -226,6 +227,7 @@ void EpochDriver::reload_record(std::uint64_t last_sequence) {
 
 void EpochDriver::handle_tick(Clock::time_point now) {
   replicas_.update_suspicions();
+  preload_suspected_leaves(now);
   replicas_.cancel_overdue_handovers(now);
   image_relay_.handle_tick(now);
   if (!failed_links_.empty() || has_restore_failed_) {
@@ -237,6 +239,12 @@ void EpochDriver::handle_tick(Clock::time_point now) {
   if (deadlock_detector_.poll_deadlock(now)) {
     log_event("every owner waits for another");
     end_epoch();
+    return;
+  }
+  if (pending_move_) {  // A directive would make its checkpoint or its logs useless.
+    if (pending_move_->awaited_worker_ids.empty() || now >= pending_move_->deadline) {
+      adopt_plan(std::move(pending_move_->plan), now);
+    }
     return;
   }
   if (!directives_.poll_readiness()) {
@@ -259,8 +267,24 @@ void EpochDriver::handle_tick(Clock::time_point now) {
   }
 }
 
+void EpochDriver::preload_suspected_leaves(Clock::time_point now) {
+  if (!plan_.logs_leaves) {
+    return;
+  }
+  const std::vector<std::uint64_t> ids = replicas_.list_suspected_workers();
+  if (std::exchange(suspected_worker_ids_, ids) == ids || ids.empty()) {
+    return;
+  }
+  pending_move_.reset();
+  std::optional<Plan> plan = planner_.propose_plan_without(ids, plan_, now);
+  if (plan && plan->checkpoint.sequence != 0) {
+    preload_leaves(std::move(*plan));
+  }
+}
+
 // No lost worker has explained the failures in the meantime.
 void EpochDriver::judge_failed_links(Clock::time_point now) {
+  pending_move_.reset();
   if (!failed_links_.empty()) {
     log_event(
         fmt::format("{} link failures; the first: {}", failed_links_.size(), first_link_failure_));
@@ -281,6 +305,7 @@ void EpochDriver::handle_worker_loss(std::uint64_t worker_id) {
   std::erase_if(failed_links_, [worker_id](const WorkerPair& link) {
     return link.first == worker_id || link.second == worker_id;
   });
+  pending_move_.reset();
   const bool is_first_loss = lost_worker_ids_.insert(worker_id).second;
   image_relay_.handle_worker_loss(worker_id);
   WorkerRecord& worker = membership_.get_worker(worker_id);
@@ -358,6 +383,12 @@ void EpochDriver::handle_report(std::uint64_t worker_id, std::uint64_t report_ta
   membership_.get_worker(worker_id).last_report_time = Clock::now();
   if (auto* const reply = std::get_if<RelayedImage>(&body)) {  // Its holder needs no role.
     image_relay_.handle_image(worker_id, std::move(*reply));
+    return;
+  }
+  if (const auto* const reply = std::get_if<LeavesPreloaded>(&body)) {
+    if (pending_move_ && pending_move_->plan.epoch == reply->epoch) {
+      pending_move_->awaited_worker_ids.erase(worker_id);
+    }
     return;
   }
   const std::optional<std::uint32_t> member = replicas_.find_reporter(worker_id, report_tag);
@@ -544,8 +575,32 @@ bool EpochDriver::rebalance_leaves(double checkpoint_seconds, Clock::time_point 
   rebalance_backoff_ =
       std::min(2 * rebalance_backoff_ + 1,
                plan_.logs_leaves ? kMaxLoggedRebalanceBackoff : kMaxRebalanceBackoff);
-  adopt_plan(std::move(*plan), now);
-  return true;
+  std::set<std::uint64_t> worker_ids = preload_leaves(*plan);
+  if (worker_ids.empty()) {
+    adopt_plan(std::move(*plan), now);
+    return true;
+  }
+  const auto deadline = now + plan->members.front().liveness.timeout +
+                        std::chrono::duration_cast<Clock::duration>(Seconds(checkpoint_seconds));
+  pending_move_ = {std::move(*plan), std::move(worker_ids), deadline};
+  return false;
+}
+
+std::set<std::uint64_t> EpochDriver::preload_leaves(Plan plan) {
+  keep_leaves(plan);
+  std::set<std::uint64_t> worker_ids;
+  for (std::uint32_t leaf = 0; leaf < plan.kept_leaves.size(); ++leaf) {
+    if (!plan.keeps_leaf(leaf)) {
+      worker_ids.insert(plan.members[plan.get_owner(plan.leaf_owners[leaf]).member].id);
+    }
+  }
+  plan.injected_faults = plan_.injected_faults;
+  const auto message = std::make_shared<const Bytes>(
+      encode_message<Order>(PreloadLeaves{compress_value(std::move(plan))}));
+  for (const std::uint64_t id : worker_ids) {
+    membership_.get_channel(id)->send_shared_message(message);
+  }
+  return worker_ids;
 }
 
 void EpochDriver::handle_body(const Replica& /*replica*/, const FaultsInjected& report) {

@@ -62,11 +62,23 @@ class EpochDriver {
   void handle_worker_join(Clock::time_point now);
 
  private:
+  // A plan whose new owners restore their leaves while the current epoch continues.
+  struct PendingMove {
+    Plan plan;
+    std::set<std::uint64_t> awaited_worker_ids;
+    Clock::time_point deadline;
+  };
+
   void adopt_plan(Plan plan, Clock::time_point now);
   void replace_checkpoint(const Checkpoint& checkpoint);
   void judge_losses(Clock::time_point now);
   // Returns whether it has started an epoch.
   bool rebalance_leaves(double checkpoint_seconds, Clock::time_point now);
+  // Sends PreloadLeaves to the workers to which `plan` moves leaves, and returns their ids. None
+  // if `plan` rolls every leaf back, because the rounds in the meantime would be lost.
+  std::set<std::uint64_t> preload_leaves(Plan plan);
+  // Restores the leaves of silent owners during the wait for their loss.
+  void preload_suspected_leaves(Clock::time_point now);
   // `is_state_sound`: nothing casts doubt on the leaves in the owners' memory.
   void end_epoch(bool is_state_sound = false);
   // Lets the owners keep the leaves that `plan` does not move, where they can.
@@ -101,6 +113,7 @@ class EpochDriver {
   void handle_body(const Replica& replica, const ImageRequest& report);
   // See handle_report.
   void handle_body(const Replica& /*replica*/, const RelayedImage& /*report*/) {}
+  void handle_body(const Replica& /*replica*/, const LeavesPreloaded& /*report*/) {}
   // For RunReplication.
   void handle_body(const Replica& /*replica*/, const RecordStored& /*report*/) {}
   // For ClientService.
@@ -132,6 +145,8 @@ class EpochDriver {
   bool is_running_ = false;
   bool is_state_sound_ = false;
   std::optional<Clock::time_point> catch_up_start_time_;
+  std::optional<PendingMove> pending_move_;
+  std::vector<std::uint64_t> suspected_worker_ids_;  // At the last tick.
   std::map<std::uint32_t, std::map<std::uint32_t, StepFinished>>
       step_reports_;                                 // By step and rank.
   std::map<std::uint32_t, RunStuck> stuck_reports_;  // By rank.

@@ -195,21 +195,21 @@ std::optional<Plan> Planner::propose_plan(const Checkpoint& checkpoint, const Pl
 
 bool Planner::is_required(std::uint64_t worker_id, const Plan& previous_plan,
                           Clock::time_point now) const {
-  Workers workers = list_healthy_workers(now);
-  std::erase(workers, &membership_.get_worker(worker_id));
-  return !propose_plan_for(workers, {}, previous_plan, now);
+  return !propose_plan_for(list_healthy_workers(now, {&worker_id, 1}), {}, previous_plan, now);
 }
 
 bool Planner::can_continue_without(std::span<const std::uint64_t> worker_ids, const Plan& plan,
                                    Clock::time_point now) const {
-  Workers workers = list_healthy_workers(now);
-  for (const std::uint64_t id : worker_ids) {
-    std::erase(workers, &membership_.get_worker(id));
-  }
+  const Workers workers = list_healthy_workers(now, worker_ids);
   const IndexLists holders = find_image_holders(workers, plan.checkpoint);
   return holders.size() == plan.checkpoint.image_checksums.size() &&
          std::ranges::none_of(holders, std::ranges::empty) &&
          propose_plan_for(workers, {}, plan, now);
+}
+
+std::optional<Plan> Planner::propose_plan_without(std::span<const std::uint64_t> worker_ids,
+                                                  const Plan& plan, Clock::time_point now) const {
+  return propose_plan_for(list_healthy_workers(now, worker_ids), plan.checkpoint, plan, now);
 }
 
 bool Planner::can_log_leaves(const Plan& plan) const {
@@ -240,9 +240,13 @@ bool Planner::has_replay_spare(const Plan& plan) const {
          count_reserved_spares(plan.members.size()) != 0 || thread_count > plan.leaf_owners.size();
 }
 
-Planner::Workers Planner::list_healthy_workers(Clock::time_point now) const {
+Planner::Workers Planner::list_healthy_workers(Clock::time_point now,
+                                               std::span<const std::uint64_t> excluded_ids) const {
   Workers workers = membership_.list_connected_workers();
-  std::erase_if(workers, [now](const auto* worker) { return worker->quarantine_end > now; });
+  std::erase_if(workers, [&](const auto* worker) {
+    return worker->quarantine_end > now ||
+           std::ranges::count(excluded_ids, worker->description.id) != 0;
+  });
   return workers;
 }
 

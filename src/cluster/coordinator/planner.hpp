@@ -76,6 +76,11 @@ class Planner {
   [[nodiscard]] bool can_continue_without(std::span<const std::uint64_t> worker_ids,
                                           const Plan& plan, Clock::time_point now) const;
 
+  // The plan that would follow `plan` if those workers were lost.
+  [[nodiscard]] std::optional<Plan> propose_plan_without(std::span<const std::uint64_t> worker_ids,
+                                                         const Plan& plan,
+                                                         Clock::time_point now) const;
+
   // Whether the owners of `plan` may keep logs of their leaves.
   [[nodiscard]] bool can_log_leaves(const Plan& plan) const;
   // Whether the barrier, and not the computing, would dominate the replay of a lost owner's leaves.
@@ -113,7 +118,8 @@ class Planner {
                                                      const Checkpoint& checkpoint,
                                                      const Plan& previous_plan,
                                                      Clock::time_point now) const;
-  [[nodiscard]] Workers list_healthy_workers(Clock::time_point now) const;
+  [[nodiscard]] Workers list_healthy_workers(
+      Clock::time_point now, std::span<const std::uint64_t> excluded_ids = {}) const;
   // Workers without a failed link between any two, chosen by their memory.
   [[nodiscard]] Workers list_linked_workers(Clock::time_point now) const;
   [[nodiscard]] std::size_t count_reserved_spares(std::size_t worker_count) const;

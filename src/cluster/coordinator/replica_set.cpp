@@ -228,6 +228,16 @@ void ReplicaSet::update_suspicion(Replica peer) {
   }
 }
 
+std::vector<std::uint64_t> ReplicaSet::list_suspected_workers() const {
+  std::vector<std::uint64_t> ids;
+  for (const Replica& replica : plan_.replicas) {
+    if (states_.at(replica.id).is_suspected) {
+      ids.push_back(plan_.members[replica.member].id);
+    }
+  }
+  return ids;
+}
+
 std::vector<std::uint64_t> ReplicaSet::list_abandoned_owners(Clock::time_point now) const {
   if (!plan_.logs_leaves) {
     return {};

@@ -63,6 +63,7 @@ class ReplicaSet {
   // Starts a replay for each rank whose replicas have all fallen silent, and removes the surplus
   // replica where one answers again. Call often.
   void update_suspicions();
+  [[nodiscard]] std::vector<std::uint64_t> list_suspected_workers() const;
   // The ids of the workers to treat as lost before their timeout, because replaying their leaves
   // from the others' logs should take less time than the wait.
   [[nodiscard]] std::vector<std::uint64_t> list_abandoned_owners(Clock::time_point now) const;

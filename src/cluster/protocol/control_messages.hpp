@@ -165,6 +165,17 @@ struct StartEpoch {
   }
 };
 
+// The worker restores the leaves that a future plan gives it, while the current epoch continues.
+// It answers with a LeavesPreloaded. Any later epoch from the same checkpoint can use them.
+struct PreloadLeaves {
+  Bytes compressed_plan;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(compressed_plan);
+  }
+};
+
 struct ApplyDirective {
   Bytes directive;
 
@@ -309,10 +320,11 @@ struct ClientOrder {
   }
 };
 
-using Order = std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages,
-                           EndRun, ClientOrder, AwaitRun, LeaveRun, RemoveRunImages, RemoveReplica,
-                           AvoidHolder, TruncateLog, SendImage, RelayedImage, DirectiveVerdict,
-                           LeaveLoopback, StoreRecord, StoreResults, RequestVote, RemoveRecord>;
+using Order =
+    std::variant<Welcome, StartEpoch, ApplyDirective, StepsCommitted, RemoveImages, EndRun,
+                 ClientOrder, AwaitRun, LeaveRun, RemoveRunImages, RemoveReplica, AvoidHolder,
+                 TruncateLog, SendImage, RelayedImage, DirectiveVerdict, LeaveLoopback, StoreRecord,
+                 StoreResults, RequestVote, RemoveRecord, PreloadLeaves>;
 
 // ---- From a worker to the coordinator: Plan::get_report_tag, then a ReportBody.
 
@@ -525,10 +537,15 @@ struct RecordStored {
   }
 };
 
+// Also if it could not restore every leaf. Needs no role, and so has no report tag.
+struct LeavesPreloaded {
+  std::uint64_t epoch = 0;  // Of the future plan.
+};
+
 using ReportBody =
     std::variant<WorkerProgress, StepFinished, CheckpointSaved, FaultsInjected, LinkFailed,
                  RestoreFailed, RunStuck, SimulationFailed, ClientReport, IssuedDirective,
                  PeerSilence, ReplayFinished, ReplayFailed, HistoryDiverged, ImageRequest,
-                 RelayedImage, LinkClosed, RecordStored>;
+                 RelayedImage, LinkClosed, RecordStored, LeavesPreloaded>;
 
 }  // namespace spray::cluster

@@ -69,6 +69,16 @@ bool Plan::keeps_any_leaf(std::uint32_t rank) const {
   return false;
 }
 
+std::vector<std::uint32_t> Plan::list_restored_leaves(std::uint32_t rank) const {
+  std::vector<std::uint32_t> leaves;
+  for (std::uint32_t leaf = 0; leaf < leaf_owners.size(); ++leaf) {
+    if (leaf_owners[leaf] == rank && !keeps_leaf(leaf)) {
+      leaves.push_back(leaf);
+    }
+  }
+  return leaves;
+}
+
 const Replica* Plan::find_replica(std::uint32_t id) const {
   const auto replica = std::ranges::find(replicas, id, &Replica::id);
   return replica == replicas.end() ? nullptr : &*replica;

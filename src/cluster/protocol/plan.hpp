@@ -156,6 +156,8 @@ struct Plan {
     return !kept_leaves.empty() && kept_leaves[leaf] != 0;
   }
   [[nodiscard]] bool keeps_any_leaf(std::uint32_t rank) const;
+  // Those of `rank` that it does not keep.
+  [[nodiscard]] std::vector<std::uint32_t> list_restored_leaves(std::uint32_t rank) const;
   [[nodiscard]] std::uint32_t get_mirror_rank(std::uint32_t rank) const {
     return (rank + 1) % routing.owner_count;
   }

@@ -187,6 +187,16 @@ FetchResult ImageService::fetch_image(const Plan& plan, std::uint32_t member, st
   return result;
 }
 
+Bytes ImageService::prefetch_image(const Plan& plan, std::uint32_t member, std::uint32_t leaf,
+                                   const std::stop_token& stop_token) {
+  const auto reply = std::make_shared<Mailbox<Bytes>>();
+  disk_queue_.post_task(
+      DiskQueue::TaskKind::kImageRead,
+      [this, reply, id = plan.get_image_id(leaf)] { reply->push_value(store_.read_image(id)); });
+  Bytes image = reply->wait_for_value(stop_token).value_or(Bytes{});
+  return image.empty() ? fetch_remote_image(plan, member, leaf, stop_token).image : image;
+}
+
 Bytes ImageService::fetch_relayed_image(const ImageId& id,
                                         const std::function<void(ReportBody)>& send_report,
                                         const std::stop_token& stop_token) {

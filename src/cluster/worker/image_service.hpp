@@ -48,6 +48,11 @@ class ImageService {
   FetchResult fetch_image(const Plan& plan, std::uint32_t member, std::uint32_t leaf,
                           const std::stop_token& stop_token);
 
+  // The same, except that `stop_token` also ends a wait for this worker's disk, and that
+  // is_fetching ignores it.
+  Bytes prefetch_image(const Plan& plan, std::uint32_t member, std::uint32_t leaf,
+                       const std::stop_token& stop_token);
+
   // Sends an ImageRequest, and waits for the reply. Returns no bytes if no holder has the image.
   Bytes fetch_relayed_image(const ImageId& id, const std::function<void(ReportBody)>& send_report,
                             const std::stop_token& stop_token);

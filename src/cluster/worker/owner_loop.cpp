@@ -47,16 +47,6 @@ struct RoundSummary {
   }
 };
 
-std::vector<std::uint32_t> list_restored_leaves(const Plan& plan, std::uint32_t rank) {
-  std::vector<std::uint32_t> leaves;
-  for (std::uint32_t leaf = 0; leaf < plan.leaf_owners.size(); ++leaf) {
-    if (plan.leaf_owners[leaf] == rank && !plan.keeps_leaf(leaf)) {
-      leaves.push_back(leaf);
-    }
-  }
-  return leaves;
-}
-
 bool can_share_outboxes(const Plan& plan) {
   constexpr std::uint32_t kMaxOwnerCount = 256;  // Each owner maps every other's region.
   return plan.routing.owner_count > 1 && plan.routing.owner_count <= kMaxOwnerCount &&
@@ -98,7 +88,7 @@ OwnerLoop::OwnerLoop(OwnerState& state, OwnerContext& context, ImageService& ima
       stop_token_(std::move(stop_token)),
       state_(state),
       model_(state.model),
-      leaves_(list_restored_leaves(plan_, context.replica.rank)),
+      leaves_(plan_.list_restored_leaves(context.replica.rank)),
       controller_(model_.scenario),
       parcel_writer_(plan_.leaf_owners, plan_.routing.owner_count),
       parcel_reader_(model_, context.thread_count),
@@ -116,7 +106,7 @@ OwnerLoop::OwnerLoop(OwnerState& state, OwnerContext& context, ImageService& ima
     }
     shared_outboxes_.emplace(sizes, context_.replica.rank);
   }
-  create_partition({});
+  create_partition(state_.preloaded_leaves);
 }
 
 void OwnerLoop::create_partition(engine::LeafMap adopted_leaves) {
@@ -207,12 +197,13 @@ bool OwnerLoop::restore_checkpoint() {
   }
   const TimingSpan span("restore");
   deserialize_values(plan_.checkpoint.controller_state, controller_);
+  const engine::LeafMap preloaded_leaves = std::exchange(state_.preloaded_leaves, {});
   std::atomic<bool> has_failed = false;
   run_in_parallel(leaves_.size(), context_.thread_count, [&](std::size_t index) {
-    if (has_failed || stop_token_.stop_requested()) {
+    const std::uint32_t leaf = leaves_[index];
+    if (has_failed || stop_token_.stop_requested() || preloaded_leaves.contains(leaf)) {
       return;
     }
-    const std::uint32_t leaf = leaves_[index];
     auto [image, unreachable_holders] =
         images_.fetch_image(plan_, context_.replica.member, leaf, stop_token_);
     if (image.empty() && unreachable_holders.empty()) {
@@ -704,6 +695,7 @@ void OwnerLoop::apply_directive(InjectFaults directive) {
     fault.end += fault.end == kNever ? Picoseconds{0} : delay;
   }
   for (const Fault& fault : directive.faults) {
+    const std::lock_guard lock(state_.shared_model->fault_mutex);
     model_.add_fault(fault);
   }
   if (context_.replica.rank == 0) {

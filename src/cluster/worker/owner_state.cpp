@@ -1,5 +1,7 @@
 #include "cluster/worker/owner_state.hpp"
 
+#include <utility>
+
 namespace spray::cluster {
 namespace {
 
@@ -10,8 +12,11 @@ Scenario append_faults(Scenario scenario, const std::vector<Fault>& faults) {
 
 }  // namespace
 
-OwnerState::OwnerState(const Scenario& scenario, const Plan& plan)
-    : model(append_faults(scenario, plan.injected_faults)),
+SharedModel::SharedModel(const Scenario& scenario, const Plan& plan)
+    : model(append_faults(scenario, plan.injected_faults)) {}
+
+OwnerState::OwnerState(std::shared_ptr<SharedModel> plan_model, const Plan& plan)
+    : shared_model(std::move(plan_model)),
       epoch(plan.epoch),
       injected_fault_count(plan.injected_faults.size()),
       first_halves(model.topology.get_leaf_count()) {}

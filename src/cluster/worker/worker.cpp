@@ -11,6 +11,7 @@
 #include "cluster/checkpoint/state_directory.hpp"
 #include "cluster/system/machine.hpp"
 #include "cluster/worker/fencing_notifier.hpp"
+#include "cluster/worker/leaf_preloader.hpp"
 #include "cluster/worker/record_holder.hpp"
 #include "cluster/worker/worker_epoch.hpp"
 #include "net/channel/log.hpp"
@@ -80,6 +81,7 @@ class Worker {
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
   ~Worker() {
+    preloader_.reset();
     epoch_.reset();
     notifier_.reset();
     network_.stop_thread();
@@ -224,6 +226,7 @@ class Worker {
     ++session_;
     notifier_->clear_notices();
     scenario_.reset();
+    preloader_.reset();
     epoch_.reset();
     kept_state_.reset();
     logs_.leave_run();
@@ -284,16 +287,14 @@ class Worker {
     set_liveness(order.liveness);
   }
 
-  void handle_order(const StartEpoch& order) {
-    epoch_.reset();
+  // Returns the plan and this worker's index among its members, or null if it is not a member.
+  std::pair<std::shared_ptr<const Plan>, std::uint32_t> decode_plan(ByteSpan compressed_plan) {
     const auto plan = std::make_shared<Plan>();
-    deserialize_values(decompress_bytes(order.compressed_plan), *plan);
+    deserialize_values(decompress_bytes(compressed_plan), *plan);
     plan->validate_roles();
     const auto member = std::ranges::find(plan->members, description_.id, &PlanMember::id);
     if (member == plan->members.end()) {
-      kept_state_.reset();
-      logs_.leave_run();
-      return;
+      return {};
     }
     SPRAY_CHECK(scenario_ && plan->run_id == run_id_);
     // A worker that the coordinator sees on loopback is on the coordinator's machine.
@@ -302,6 +303,30 @@ class Worker {
           !is_loopback_host(coordinator_->get_remote_host())) {
         peer.address.host = coordinator_->get_remote_host();
       }
+    }
+    return {plan, static_cast<std::uint32_t>(member - plan->members.begin())};
+  }
+
+  void handle_order(const PreloadLeaves& order) {
+    preloader_.reset();
+    const auto [plan, member] = decode_plan(order.compressed_plan);
+    SPRAY_CHECK(plan != nullptr);
+    preloader_ = std::make_unique<LeafPreloader>(
+        scenario_, plan, member, epoch_ ? epoch_->get_model() : nullptr, images_,
+        options_.thread_count, [coordinator = coordinator_, epoch = plan->epoch] {
+          coordinator->send_message(
+              encode_message<ReportBody>(LeavesPreloaded{epoch}, std::uint64_t{0}));
+        });
+  }
+
+  void handle_order(const StartEpoch& order) {
+    epoch_.reset();
+    const auto [plan, member] = decode_plan(order.compressed_plan);
+    if (!plan) {
+      preloader_.reset();
+      kept_state_.reset();
+      logs_.leave_run();
+      return;
     }
     const auto abort_worker = [this, session = session_](const std::string& description,
                                                          bool lacks_memory) {
@@ -317,12 +342,16 @@ class Worker {
     epoch_ = std::make_unique<WorkerEpoch>(
         WorkerServices{network_, images_, logs_, steal_meter_, options_.thread_count, abort_worker,
                        options_.hang_policy, kept_state_},
-        coordinator_, scenario_, plan, static_cast<std::uint32_t>(member - plan->members.begin()));
+        coordinator_, scenario_, plan, member, std::move(preloader_));
     network_.post_task([this, mesh = epoch_->get_mesh()] { current_mesh_ = mesh; });
     timer_deadline_ = Clock::now() + kLeaderReportInterval;
   }
 
   void handle_order(const RemoveImages& order) {
+    if (preloader_ && order.first_sequence <= preloader_->get_sequence() &&
+        preloader_->get_sequence() < order.end_sequence) {
+      preloader_.reset();
+    }
     images_.remove_images(run_id_, order.first_sequence, order.end_sequence);
   }
 
@@ -392,6 +421,7 @@ class Worker {
   Liveness liveness_;                       // Of the connection to the coordinator.
   std::unique_ptr<OwnerState> kept_state_;  // Used by `epoch_` while that exists.
   std::unique_ptr<WorkerEpoch> epoch_;
+  std::unique_ptr<LeafPreloader> preloader_;
   bool is_finished_ = false;
   bool serves_sweep_ = false;
   std::map<std::uint64_t, std::uint32_t> memory_failure_counts_;  // By run id.

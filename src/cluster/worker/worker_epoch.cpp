@@ -18,7 +18,7 @@ constexpr std::uint64_t kPrefaultPerLogByte = 6;
 
 WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordinator,
                          std::shared_ptr<const Scenario> scenario, std::shared_ptr<const Plan> plan,
-                         std::uint32_t member)
+                         std::uint32_t member, std::unique_ptr<LeafPreloader> preloader)
     : services_(services),
       send_to_coordinator_([coordinator = std::move(coordinator),
                             tag = plan->get_report_tag()](const ReportBody& body) {
@@ -62,9 +62,9 @@ WorkerEpoch::WorkerEpoch(const WorkerServices& services, ChannelPointer coordina
   }
   start_watchdog();
   simulation_thread_ =
-      std::jthread([this, scenario = std::move(scenario),
-                    state = std::move(state)](const std::stop_token& stop_token) mutable {
-        simulate_leaves(*scenario, std::move(state), stop_token);
+      std::jthread([this, scenario = std::move(scenario), state = std::move(state),
+                    preloader = std::move(preloader)](const std::stop_token& stop_token) mutable {
+        simulate_leaves(*scenario, std::move(state), std::move(preloader), stop_token);
       });
 }
 
@@ -117,24 +117,42 @@ WorkerEpoch::~WorkerEpoch() {
   }
 }
 
+std::unique_ptr<OwnerState> WorkerEpoch::prepare_state(const Scenario& scenario,
+                                                       std::unique_ptr<OwnerState> state,
+                                                       std::unique_ptr<LeafPreloader> preloader,
+                                                       const std::stop_token& stop_token) {
+  const Plan& plan = *context_->plan;
+  PreloadedLeaves preloaded =
+      preloader ? preloader->take_leaves(plan, context_->replica.rank) : PreloadedLeaves{};
+  preloader.reset();
+  if (!plan.keeps_any_leaf(context_->replica.rank)) {
+    state.reset();
+    // Several threads have a heap each, and touch their leaves in parallel as they create them.
+    prefault_heap(services_.thread_count == 1 ? prefault_size_ : 0, stop_token);
+    state = preloaded.model ? std::make_unique<OwnerState>(preloaded.model, plan)
+                            : std::make_unique<OwnerState>(scenario, plan);
+    if (plan.logs_leaves) {
+      state->log.reserve_memory(
+          std::min(prefault_size_ / kPrefaultPerLogByte, context_->replica.buffer_size),
+          services_.thread_count);
+    }
+  } else if (!state || !state->continue_in_epoch(plan, context_->replica.rank)) {
+    send_report(ReplayFailed{"its leaves or their log are not in its memory"});
+    return nullptr;
+  }
+  if (state->shared_model == preloaded.model) {
+    state->preloaded_leaves = std::move(preloaded.leaves);
+  }
+  const std::lock_guard lock(progress_mutex_);
+  model_ = state->shared_model;
+  return state;
+}
+
 void WorkerEpoch::simulate_leaves(const Scenario& scenario, std::unique_ptr<OwnerState> state,
+                                  std::unique_ptr<LeafPreloader> preloader,
                                   const std::stop_token& stop_token) {
   try {
-    const Plan& plan = *context_->plan;
-    if (!plan.keeps_any_leaf(context_->replica.rank)) {
-      state.reset();
-      // Several threads have a heap each, and touch their leaves in parallel as they create them.
-      prefault_heap(services_.thread_count == 1 ? prefault_size_ : 0, stop_token);
-      state = std::make_unique<OwnerState>(scenario, plan);
-      if (plan.logs_leaves) {
-        state->log.reserve_memory(
-            std::min(prefault_size_ / kPrefaultPerLogByte, context_->replica.buffer_size),
-            services_.thread_count);
-      }
-    } else if (!state || !state->continue_in_epoch(plan, context_->replica.rank)) {
-      send_report(ReplayFailed{"its leaves or their log are not in its memory"});
-      state.reset();
-    }
+    state = prepare_state(scenario, std::move(state), std::move(preloader), stop_token);
     if (state && OwnerLoop(*state, *context_, services_.images, stop_token).run_rounds()) {
       services_.kept_state = std::move(state);
     }
@@ -144,6 +162,11 @@ void WorkerEpoch::simulate_leaves(const Scenario& scenario, std::unique_ptr<Owne
     services_.abort_worker(error.what(), is_resource_error(error));
   }
   has_simulation_ended_ = true;
+}
+
+std::shared_ptr<SharedModel> WorkerEpoch::get_model() {
+  const std::lock_guard lock(progress_mutex_);
+  return model_.lock();
 }
 
 void WorkerEpoch::probe_machine(const std::stop_token& stop_token) const {

@@ -7,6 +7,7 @@
 
 #include "cluster/system/machine.hpp"
 #include "cluster/system/watchdog.hpp"
+#include "cluster/worker/leaf_preloader.hpp"
 #include "cluster/worker/log_service.hpp"
 #include "cluster/worker/owner_loop.hpp"
 #include "cluster/worker/peer_mesh.hpp"
@@ -34,7 +35,7 @@ class WorkerEpoch {
  public:
   WorkerEpoch(const WorkerServices& services, ChannelPointer coordinator,
               std::shared_ptr<const Scenario> scenario, std::shared_ptr<const Plan> plan,
-              std::uint32_t member);
+              std::uint32_t member, std::unique_ptr<LeafPreloader> preloader);
   WorkerEpoch(const WorkerEpoch&) = delete;
   WorkerEpoch& operator=(const WorkerEpoch&) = delete;
   ~WorkerEpoch();
@@ -42,6 +43,8 @@ class WorkerEpoch {
   // For use on the network thread. Null for a spare.
   [[nodiscard]] std::shared_ptr<PeerMesh> get_mesh() const { return mesh_; }
   [[nodiscard]] bool runs_first_rank() const { return mesh_ && context_->replica.rank == 0; }
+  // Null unless this worker has leaves.
+  [[nodiscard]] std::shared_ptr<SharedModel> get_model();
 
   void handle_order(ApplyDirective order);
   void handle_order(DirectiveVerdict order);
@@ -54,8 +57,13 @@ class WorkerEpoch {
 
  private:
   void start_mesh();
+  // Returns null after it has reported that `state` cannot continue.
+  std::unique_ptr<OwnerState> prepare_state(const Scenario& scenario,
+                                            std::unique_ptr<OwnerState> state,
+                                            std::unique_ptr<LeafPreloader> preloader,
+                                            const std::stop_token& stop_token);
   void simulate_leaves(const Scenario& scenario, std::unique_ptr<OwnerState> state,
-                       const std::stop_token& stop_token);
+                       std::unique_ptr<LeafPreloader> preloader, const std::stop_token& stop_token);
   void probe_machine(const std::stop_token& stop_token) const;
   void start_watchdog();
   [[nodiscard]] bool awaits_other_owners() const;
@@ -71,6 +79,7 @@ class WorkerEpoch {
   std::uint64_t prefault_size_ = 0;
   std::mutex progress_mutex_;
   WorkerProgress progress_;
+  std::weak_ptr<SharedModel> model_;  // Guarded by progress_mutex_ too.
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_simulation_ended_ = false;
   std::optional<Watchdog> watchdog_;  // Outlives the simulation thread, so it guards the join too.
