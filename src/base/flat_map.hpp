@@ -29,19 +29,10 @@ class FlatMap {
     return const_cast<Value*>(std::as_const(*this).find(key));  // NOLINT(*-const-cast)
   }
 
-  // As find, without a search if an earlier call has set `value_index`, which starts as kNoIndex.
-  // It stays valid until `key` is erased.
-  [[nodiscard]] Value* find(std::uint32_t key, std::uint32_t& value_index) {
-    if (value_index == kNoIndex) [[unlikely]] {
-      value_index = find_value_index(key);
-      if (value_index == kNoIndex) {
-        return nullptr;
-      }
-    }
-    return &values_[value_index];
+  // The index of a `value` in the table stays valid until its key is erased.
+  [[nodiscard]] std::uint32_t get_value_index(const Value& value) const {
+    return static_cast<std::uint32_t>(&value - &values_[0]);
   }
-
-  // Requires a `value_index` that find has set.
   [[nodiscard]] Value& get_value(std::uint32_t value_index) { return values_[value_index]; }
 
   // Iterates: the key in the first used slot from `slot_index` on, which is left behind that slot.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <numeric>
@@ -21,6 +22,18 @@ constexpr std::uint32_t count_bits(std::uint32_t mask) {
 // Requires `mask` != 0.
 constexpr std::uint32_t find_lowest_bit(std::uint32_t mask) {
   return static_cast<std::uint32_t>(std::countr_zero(mask));
+}
+
+// 1 << `index`, for `index` < 32. Without BMI2, a load is cheaper than a variable shift.
+inline std::uint32_t get_bit(std::size_t index) {
+  static constexpr auto kBits = [] {
+    std::array<std::uint32_t, 32> bits{};
+    for (std::size_t position = 0; position < bits.size(); ++position) {
+      bits[position] = 1U << position;
+    }
+    return bits;
+  }();
+  return kBits[index];
 }
 
 // Members 0 to `count` - 1.

@@ -101,7 +101,7 @@ void Endpoint::handle_port_backlog(std::uint32_t plane, Picoseconds idle_time) {
 
 SPRAY_FLATTEN bool Endpoint::run_due_events(Picoseconds now, Stripe& stripe) {
   const Profile& profile = *nic_.profile;
-  if (receiver_.get_next_deadline(profile) <= now) {
+  if (receiver_.get_next_deadline() <= now) {
     receiver_.send_expired_acks(nic_, health_, now);
   }
   if (select_min_time(sender_.get_next_timer_time(), nic_.arbiter_time, probe_deadline_) <= now ||

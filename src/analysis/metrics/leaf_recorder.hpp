@@ -19,6 +19,31 @@
 
 namespace spray::metrics {
 
+// What a placement touches in a LeafRecorder. The sizes and counts are those of the current step.
+struct alignas(32) NicProgress {
+  Picoseconds next_boundary{0};  // Of an output bin or a slot.
+  Picoseconds last_placement_time{0};
+  std::uint64_t placed_size = 0;
+  std::uint32_t missing_count : 30 = 0;
+  std::uint32_t is_incast_receiver : 1 = 0;
+  std::uint32_t is_recorded_by_write : 1 = 0;  // In the current slot.
+  std::uint32_t trimmed_count = 0;
+
+  // A shortcut of LeafRecorder::record_placement for a packet that repairs no loss. Returns false,
+  // with nothing changed, if that has more to record.
+  [[nodiscard, gnu::always_inline]] bool try_add_placement(std::uint32_t size, Picoseconds time) {
+    if (time >= next_boundary || is_incast_receiver != 0 || is_recorded_by_write != 0) {
+      return false;
+    }
+    add_placement(size, time);
+    return true;
+  }
+  [[gnu::always_inline]] void add_placement(std::uint32_t size, Picoseconds time) {
+    placed_size += size;
+    last_placement_time = time;
+  }
+};
+
 // Measures what happens on one leaf index. Not thread-safe; movable. `nic_index` is
 // NicLocation::index, and `fault_index` an index into Scenario::faults. Times must not decrease
 // for one NIC; different NICs and the fabric's calls need no common order. Calls between two steps
@@ -68,9 +93,9 @@ class LeafRecorder {
       // The immediate of a scenario's write is its incoming index.
       failover_.record_placement(nic_index, header.data.immediate, size + kHeaderSize);
     }
-    progress.placed_size += size;
-    progress.last_placement_time = time;
+    progress.add_placement(size, time);
   }
+  [[nodiscard]] NicProgress& get_progress(std::uint32_t nic_index) { return progress_[nic_index]; }
   // Whether a member of the stripe `header` may be missing, until the next record_missing_packet.
   [[nodiscard]] bool may_repair_loss(std::uint32_t nic_index,
                                      const transport::PacketHeader& header) const {
@@ -136,17 +161,6 @@ class LeafRecorder {
   }
 
  private:
-  // All that a placement touches. The sizes and counts are those of the current step.
-  struct alignas(32) NicProgress {
-    Picoseconds next_boundary{0};  // Of an output bin or a slot.
-    Picoseconds last_placement_time{0};
-    std::uint64_t placed_size = 0;
-    std::uint32_t missing_count : 30 = 0;
-    std::uint32_t is_incast_receiver : 1 = 0;
-    std::uint32_t is_recorded_by_write : 1 = 0;  // In the current slot.
-    std::uint32_t trimmed_count = 0;
-  };
-
   struct EndpointTotals {
     transport::Counters counters;
     std::uint64_t peak_memory_size = 0;

@@ -8,6 +8,18 @@ namespace spray::engine {
 using fabric::Packet;
 using fabric::PacketFlags;
 
+namespace {
+
+// fabric::get_member for a full-size packet.
+transport::Member get_plain_member(PlaneMask stripe_planes, const Packet& packet) {
+  const PlaneMask lower_planes = stripe_planes & (transport::get_bit(packet.plane) - 1);
+  return {.index = static_cast<std::uint8_t>(transport::count_bits(lower_planes)),
+          .plane = packet.plane,
+          .marks = static_cast<std::uint8_t>(packet.flags & PacketFlags::kEcn)};
+}
+
+}  // namespace
+
 NicRunner::NicRunner(fabric::LeafLinks& links, nic::LeafNics& nics)
     : links_(&links),
       nics_(&nics),
@@ -32,28 +44,23 @@ inline Picoseconds NicRunner::compute_wake_time(const nic::SimulatedNic& nic,
   return signal_time < deadline && !nic.is_transport_idle() ? signal_time : deadline;
 }
 
-[[gnu::always_inline]] inline bool NicRunner::place_member(nic::SimulatedNic& nic,
-                                                           std::uint32_t index,
-                                                           const CheckedStripeCache::Entry& entry,
-                                                           const Packet& packet, Picoseconds now) {
-  const transport::PlainResult result =
-      nic.try_place_member(entry.stripe, links_->stripes.get_stripe(packet.stripe),
-                           fabric::get_member(entry.stripe.planes, packet), now);
-  if (result == transport::PlainResult::kRefused) [[unlikely]] {
-    deliver_packet(nic, index, packet, now);
+[[gnu::noinline]] bool NicRunner::open_stripe(nic::SimulatedNic& nic, const Packet& packet,
+                                              Picoseconds now, CheckedStripeCache& cache) {
+  const transport::Stripe& stripe = links_->stripes.get_stripe(packet.stripe);
+  if (nic::is_client_packet(stripe.header)) [[unlikely]] {
+    return false;
   }
-  return result == transport::PlainResult::kPlaced;
+  const bool is_plain = nic.open_plain_stripe(stripe, packet.plane, now, cache.get_entry(packet));
+  cache.check_version(nic.get_plain_version());
+  cache.validate_entry(packet, is_plain);
+  return is_plain;
 }
 
-[[gnu::noinline]] void NicRunner::place_first_member(nic::SimulatedNic& nic, std::uint32_t index,
-                                                     CheckedStripeCache::Entry& entry,
-                                                     std::uint64_t epoch, const Packet& packet,
-                                                     Picoseconds now) {
-  if (nic.open_plain_stripe(links_->stripes.get_stripe(packet.stripe), packet.plane, now,
-                            entry.stripe)) [[likely]] {
-    entry.tag = epoch + packet.stripe;
-    place_member(nic, index, entry, packet, now);
-  } else {
+[[gnu::noinline]] void NicRunner::place_watched_member(nic::SimulatedNic& nic, std::uint32_t index,
+                                                       const nic::CheckedStripe& checked,
+                                                       const Packet& packet, Picoseconds now) {
+  if (!nic.try_place_watched_member(checked, links_->stripes.get_stripe(packet.stripe),
+                                    fabric::get_member(checked.planes, packet), now)) {
     deliver_packet(nic, index, packet, now);
   }
 }
@@ -77,11 +84,11 @@ void NicRunner::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end,
   }
   for (const Packet& packet : arrivals) {
     const Picoseconds now = fabric::get_key_time(packet.key, end);
-    run_timers<false>(index, wake_time, now, workspace);
+    run_timers<false>(nic, index, wake_time, now, workspace);
     deliver_packet(nic, index, packet, now);
     wake_time = std::max(compute_wake_time(nic, signal), now);
   }
-  wake_times_[index] = run_timers<false>(index, wake_time, end, workspace);
+  wake_times_[index] = run_timers<false>(nic, index, wake_time, end, workspace);
 }
 
 [[gnu::noinline]] std::span<const Packet> NicRunner::run_plain_nic(const NicTask& task,
@@ -92,33 +99,44 @@ void NicRunner::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end,
   const std::uint32_t index = task.nic_index;
   nic::SimulatedNic& nic = nics_->get_nic(index);
   CheckedStripeCache& cache = workspace.checked_stripes;
-  const std::uint64_t epoch = cache.get_epoch();
+  cache.set_version(nic.get_plain_version());
   Picoseconds wake_time = next_wake_time;
   for (const Packet& packet : task.get_arrivals()) {
     cursor.load_next_line();
     const Picoseconds now = fabric::get_key_time(packet.key, end);
     if (wake_time < now) {
-      wake_time = run_timers<true>(index, wake_time, now, workspace);
+      wake_time = run_timers<true>(nic, index, wake_time, now, workspace);
+      cache.check_version(nic.get_plain_version());
     }
-    CheckedStripeCache::Entry& entry = cache.get_entry(packet.stripe);
-    if ((packet.flags & ~unsigned{PacketFlags::kEcn}) != PacketFlags::kFullSize) {
-      if (!deliver_plain_packet(nic, index, packet, now)) [[unlikely]] {
-        next_wake_time = wake_time;
-        return {&packet, task.arrivals + task.arrival_count};
-      }
-    } else if (entry.tag == epoch + packet.stripe) [[likely]] {
-      if (place_member(nic, index, entry, packet, now)) [[likely]] {
+    bool is_checked = cache.has_entry(packet);
+    if (!is_checked && (packet.flags & ~unsigned{PacketFlags::kEcn}) == PacketFlags::kFullSize) {
+      is_checked = open_stripe(nic, packet, now, cache);
+      wake_time = select_max_time(nic.get_plain_deadline(), now);
+    }
+    if (is_checked) {
+      const nic::CheckedStripe& checked = cache.get_entry(packet);
+      const transport::Member member = get_plain_member(checked.planes, packet);
+      // CheckedStripe::kAllMembers has the bit of kFullSize.
+      if ((packet.flags & checked.watched_marks) != 0 || !nic.try_place_member(
+                                                             checked, member, now, [&]() -> auto& {
+                                                               return links_->get_header(packet);
+                                                             })) [[unlikely]] {
+        place_watched_member(nic, index, checked, packet, now);
+      } else if (checked.plain.is_complete()) {
+        nic.complete_stripe(checked, member.index, now);
+      } else {
         continue;
       }
-    } else if (!nic::is_client_packet(links_->get_header(packet))) [[likely]] {
-      place_first_member(nic, index, entry, epoch, packet, now);
-    } else {
+    } else if (!deliver_plain_packet(nic, index, packet, now)) [[unlikely]] {
       next_wake_time = wake_time;
       return {&packet, task.arrivals + task.arrival_count};
     }
+    cache.check_version(nic.get_plain_version());
     wake_time = select_max_time(nic.get_plain_deadline(), now);
   }
-  run_timers<true>(index, wake_time, end, workspace);
+  if (wake_time < end) {
+    run_timers<true>(nic, index, wake_time, end, workspace);
+  }
   return {};
 }
 
@@ -159,16 +177,15 @@ void NicRunner::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end,
 }
 
 template <bool kIsPlain>
-[[gnu::noinline]] Picoseconds NicRunner::run_timers(std::uint32_t index, Picoseconds wake_time,
-                                                    Picoseconds end, Workspace& workspace) {
-  nic::SimulatedNic& nic = nics_->get_nic(index);
-  const SignalState& signal = signals_[index];
+[[gnu::noinline]] Picoseconds NicRunner::run_timers(nic::SimulatedNic& nic, std::uint32_t index,
+                                                    Picoseconds wake_time, Picoseconds end,
+                                                    Workspace& workspace) {
   while (wake_time < end) {
     const Picoseconds now = wake_time;
-    if (!kIsPlain && signal.next_change_time <= now) [[unlikely]] {
+    if (!kIsPlain && signals_[index].next_change_time <= now) [[unlikely]] {
       update_signals(index, now);
       if (nic.get_next_deadline() > now) {
-        wake_time = compute_wake_time(nic, signal);
+        wake_time = compute_wake_time(nic, signals_[index]);
         continue;
       }
     }
@@ -181,8 +198,11 @@ template <bool kIsPlain>
                           .has_real_payload = nic::has_real_payload(stripe)},
                          nic, *links_, workspace.remote_packets, workspace.local_packets);
       nic.handle_departure(stripe, ports_.get_idle_times(index));
+      if (kIsPlain && !nic.needs_poll(now)) {
+        break;
+      }
     }
-    wake_time = kIsPlain ? nic.get_plain_deadline() : compute_wake_time(nic, signal);
+    wake_time = kIsPlain ? nic.get_plain_deadline() : compute_wake_time(nic, signals_[index]);
     SPRAY_CHECK(wake_time > now);
   }
   return wake_time;

@@ -58,17 +58,17 @@ class NicRunner {
   // Returns false, with nothing delivered, for a corrupt packet or a client's.
   bool deliver_plain_packet(nic::SimulatedNic& nic, std::uint32_t index,
                             const fabric::Packet& packet, Picoseconds now);
-  // These two take a full-size data packet. The first returns true if no deadline has changed.
-  bool place_member(nic::SimulatedNic& nic, std::uint32_t index,
-                    const CheckedStripeCache::Entry& entry, const fabric::Packet& packet,
-                    Picoseconds now);
-  void place_first_member(nic::SimulatedNic& nic, std::uint32_t index,
-                          CheckedStripeCache::Entry& entry, std::uint64_t epoch,
-                          const fabric::Packet& packet, Picoseconds now);
+  // These two take a full-size data packet. The first returns whether it has filled the packet's
+  // entry in `cache`, without delivering it.
+  bool open_stripe(nic::SimulatedNic& nic, const fabric::Packet& packet, Picoseconds now,
+                   CheckedStripeCache& cache);
+  void place_watched_member(nic::SimulatedNic& nic, std::uint32_t index,
+                            const nic::CheckedStripe& checked, const fabric::Packet& packet,
+                            Picoseconds now);
   // Returns the next wake time.
   template <bool kIsPlain>
-  Picoseconds run_timers(std::uint32_t index, Picoseconds wake_time, Picoseconds end,
-                         Workspace& workspace);
+  Picoseconds run_timers(nic::SimulatedNic& nic, std::uint32_t index, Picoseconds wake_time,
+                         Picoseconds end, Workspace& workspace);
   void deliver_packet(nic::SimulatedNic& nic, std::uint32_t index, const fabric::Packet& packet,
                       Picoseconds now);
   void deliver_attached_packet(nic::SimulatedNic& nic, const fabric::Packet& packet,

@@ -30,10 +30,12 @@ class ClockedEndpoint : private Endpoint {
   using Endpoint::get_counters;
   using Endpoint::get_member_labels;
   using Endpoint::get_memory_size;
+  using Endpoint::get_plain_version;
   using Endpoint::get_window;
   using Endpoint::has_completion;
   using Endpoint::has_path_event;
   using Endpoint::has_route_observation;
+  using Endpoint::has_train;
   using Endpoint::is_idle;
   using Endpoint::is_placed;
   using Endpoint::poll_completion;
@@ -57,13 +59,20 @@ class ClockedEndpoint : private Endpoint {
 
   [[nodiscard, gnu::always_inline]] bool open_plain_stripe(const transport::PacketHeader& header,
                                                            std::uint32_t plane, Picoseconds now,
-                                                           transport::PlainStripe& stripe) {
-    return Endpoint::open_plain_stripe(header, plane, now + clock_offset_, stripe);
+                                                           transport::PlainStripe& stripe,
+                                                           std::uint64_t& address) {
+    return Endpoint::open_plain_stripe(header, plane, now + clock_offset_, stripe, address);
   }
 
-  [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
-      std::uint32_t ack_number, transport::Member member, Picoseconds now) {
-    return Endpoint::try_place_member(ack_number, member, now + clock_offset_);
+  [[nodiscard, gnu::always_inline]] bool try_place_member(const transport::PlainStripe& stripe,
+                                                          transport::Member member,
+                                                          Picoseconds now) {
+    return Endpoint::try_place_member(stripe, member, now + clock_offset_);
+  }
+
+  [[gnu::always_inline]] void complete_plain_stripe(const transport::PlainStripe& stripe,
+                                                    std::uint32_t member_index, Picoseconds now) {
+    Endpoint::complete_plain_stripe(stripe, member_index, now + clock_offset_);
   }
 
   void handle_ack(const transport::PacketHeader& header, Picoseconds now) {

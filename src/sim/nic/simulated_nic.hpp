@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 
+#include "analysis/metrics/leaf_recorder.hpp"
 #include "analysis/metrics/link_id.hpp"
 #include "base/error.hpp"
 #include "sim/nic/client_endpoint.hpp"
@@ -32,14 +33,18 @@ inline bool has_real_payload(const transport::Stripe& stripe) {
 std::uint32_t count_sources(const workload::TrafficPlan& plan, NicId nic);
 
 // What the full-size members of an arriving stripe share, once it is checked.
-struct CheckedStripe {
+struct alignas(64) CheckedStripe {
+  static constexpr std::uint8_t kAllMembers = 0xff;
+
+  transport::PlainStripe plain;
+  workload::ReceiverHalf* half;
+  metrics::NicProgress* progress;
   std::uint64_t offset;  // Of member 0, in its write.
-  std::uint32_t incoming_index;
-  std::uint32_t ack_number;
   PlaneMask planes;
+  // The members that need more than their placement: kAllMembers, or those with these PacketMarks.
+  std::uint8_t watched_marks;
   std::uint8_t recorded_marks;  // See EvidenceCollector::get_recorded_marks.
   bool may_repair_loss;
-  bool is_in_parity_block;
 };
 
 // One NIC and its share of a host: a transport endpoint, the application that posts the planned
@@ -88,48 +93,71 @@ class BasicSimulatedNic {
     return select_min_time(ledger_.get_next_post_time(), endpoint_.get_finite_deadline());
   }
 
-  // These two are a shortcut of handle_packet on a running host, for intact synthetic payloads of
-  // one MTU that are not a client's. See Endpoint::open_plain_stripe.
+  // These are a shortcut of handle_packet on a running host, for intact synthetic payloads of one
+  // MTU that are not a client's. See Endpoint::open_plain_stripe.
   [[nodiscard, gnu::always_inline]] bool open_plain_stripe(const transport::Stripe& stripe,
                                                            std::uint32_t plane, Picoseconds now,
                                                            CheckedStripe& checked) {
-    transport::PlainStripe plain{};
-    if (!endpoint_.open_plain_stripe(stripe.header, plane, now, plain) ||
-        !memory_.is_expected_payload(plain.address, stripe.source_address)) [[unlikely]] {
+    const transport::PacketHeader& header = stripe.header;
+    std::uint64_t address = 0;
+    if (!endpoint_.open_plain_stripe(header, plane, now, checked.plain, address) ||
+        !memory_.is_expected_payload(address, stripe.source_address)) [[unlikely]] {
       return false;
     }
-    checked = {.offset = plain.address & workload::kOffsetMask,
-               .incoming_index = static_cast<std::uint32_t>(plain.address >> workload::kOffsetBits),
-               .ack_number = plain.ack_number,
-               .planes = stripe.header.plane_mask,
-               .recorded_marks = static_cast<std::uint8_t>(
-                   recorder_->get_evidence_collector().get_recorded_marks(stripe.header)),
-               .may_repair_loss = recorder_->may_repair_loss(index_, stripe.header),
-               .is_in_parity_block = transport::is_in_parity_block(stripe.header)};
+    checked.half = &memory_.get_half(address);
+    checked.progress = &recorder_->get_progress(index_);
+    checked.offset = address & workload::kOffsetMask;
+    checked.planes = header.plane_mask;
+    checked.recorded_marks =
+        static_cast<std::uint8_t>(recorder_->get_evidence_collector().get_recorded_marks(header));
+    checked.may_repair_loss = recorder_->may_repair_loss(index_, header);
+    const bool watches_all = (checked.recorded_marks & 1) != 0 || checked.may_repair_loss ||
+                             header.data.parity_row_count != 0 ||
+                             checked.plain.final_member_index != transport::kMaxStripeSize;
+    checked.watched_marks = watches_all ? CheckedStripe::kAllMembers : checked.recorded_marks >> 1U;
     return true;
   }
-  [[nodiscard, gnu::always_inline]] transport::PlainResult try_place_member(
-      const CheckedStripe& checked, const transport::Stripe& stripe, transport::Member member,
-      Picoseconds now) {
-    const transport::PacketHeader& header = stripe.header;
-    const transport::PlainResult result =
-        endpoint_.try_place_member(checked.ack_number, member, now);
-    if (result == transport::PlainResult::kRefused) [[unlikely]] {
-      return result;
+  [[nodiscard]] std::uint32_t get_plain_version() const { return endpoint_.get_plain_version(); }
+  // For a member outside CheckedStripe::watched_marks. `get_header` returns the stripe's header.
+  [[nodiscard, gnu::always_inline]] bool try_place_member(const CheckedStripe& checked,
+                                                          transport::Member member, Picoseconds now,
+                                                          const auto& get_header) {
+    if (!try_place_payload(checked, member, now)) [[unlikely]] {
+      return false;
     }
-    if ((checked.recorded_marks >> member.marks & 1) != 0) [[unlikely]] {
+    if (!checked.progress->try_add_placement(get_mtu(), now)) [[unlikely]] {
+      recorder_->record_placement(index_, get_header(), member.index, get_mtu(), now,
+                                  /*may_be_repair=*/false);
+    }
+    return true;
+  }
+  // Call if try_place_member has completed the stripe.
+  [[gnu::always_inline]] void complete_stripe(const CheckedStripe& checked,
+                                              std::uint32_t member_index, Picoseconds now) {
+    endpoint_.complete_plain_stripe(checked.plain, member_index, now);
+  }
+  // Both of those, for any member.
+  [[nodiscard, gnu::always_inline]] bool try_place_watched_member(const CheckedStripe& checked,
+                                                                  const transport::Stripe& stripe,
+                                                                  transport::Member member,
+                                                                  Picoseconds now) {
+    const transport::PacketHeader& header = stripe.header;
+    if (member.index == checked.plain.final_member_index ||
+        !try_place_payload(checked, member, now)) {
+      return false;
+    }
+    if ((checked.recorded_marks >> member.marks & 1) != 0) {
       recorder_->get_evidence_collector().record_arrival(header, member, /*is_data=*/true, now);
     }
-    memory_.record_placement(checked.incoming_index,
-                             checked.offset + std::uint64_t{member.index} * get_mtu(), get_mtu(),
-                             now);
     recorder_->record_placement(index_, header, member.index, get_mtu(), now,
                                 checked.may_repair_loss);
-    if (checked.is_in_parity_block) [[unlikely]] {
-      decode_plain_member(stripe, member, now);
-      return transport::PlainResult::kCompleted;
+    if (checked.plain.is_complete()) {
+      complete_stripe(checked, member.index, now);
     }
-    return result;
+    if (transport::is_in_parity_block(header)) {
+      decode_plain_member(stripe, member, now);
+    }
+    return true;
   }
 
   // handle_packet on a running host, for an intact ACK that is not a client's.
@@ -231,6 +259,12 @@ class BasicSimulatedNic {
       drain_path_events();
     }
     return false;
+  }
+
+  // Whether another poll_stripe of a plain NIC can have an effect, after one that returned a
+  // stripe.
+  [[nodiscard, gnu::always_inline]] bool needs_poll(Picoseconds now) const {
+    return get_plain_deadline() <= now || endpoint_.has_train() || endpoint_.has_path_event();
   }
 
   // Takes the times, by plane, at which the members of `stripe` leave their ports.
@@ -345,6 +379,17 @@ class BasicSimulatedNic {
   [[nodiscard]] std::uint64_t get_member_address(const transport::Stripe& stripe,
                                                  std::uint32_t member_index) const {
     return stripe.source_address + std::uint64_t{member_index} * get_mtu();
+  }
+
+  [[nodiscard, gnu::always_inline]] bool try_place_payload(const CheckedStripe& checked,
+                                                           transport::Member member,
+                                                           Picoseconds now) {
+    if (!endpoint_.try_place_member(checked.plain, member, now)) [[unlikely]] {
+      return false;
+    }
+    memory_.record_placement(
+        *checked.half, checked.offset + std::uint64_t{member.index} * get_mtu(), get_mtu(), now);
+    return true;
   }
 
   [[gnu::noinline]] bool poll_shared_ports(Picoseconds now, transport::Stripe& stripe) {

@@ -20,7 +20,7 @@ class alignas(32) ReceiverHalf {
 
   ReceiverHalf() = default;
   explicit ReceiverHalf(std::uint64_t size)
-      : state_(size << kFlagBitCount | (size == 0 ? kEmpty : 0U)),
+      : state_(kNotPartial | size << kFlagBitCount | (size == 0 ? kEmpty : 0U)),
         hash_or_time_(hash_range(0, size)) {}
 
   [[nodiscard]] bool has_flag(std::uint8_t flag) const { return (state_ & flag) != 0; }
@@ -28,7 +28,7 @@ class alignas(32) ReceiverHalf {
     state_ = (state_ & ~std::uint64_t{flag}) | (is_set ? flag : 0U);
   }
 
-  [[nodiscard]] bool has_placement() const { return has_flag(kPartial | kPlaced); }
+  [[nodiscard]] bool has_placement() const { return (state_ & kNotPartial) == 0 || is_placed(); }
   [[nodiscard]] bool is_placed() const { return has_flag(kPlaced); }
   [[nodiscard]] std::uint64_t get_missing_size() const { return is_placed() ? 0 : get_count(); }
   [[nodiscard]] Picoseconds get_last_placement_time() const { return last_placement_time_; }
@@ -41,11 +41,12 @@ class alignas(32) ReceiverHalf {
 
   // Whether a placement of `size` bytes would be neither the first nor the last.
   [[nodiscard]] bool is_inner_placement(std::uint32_t size) const {
-    return has_flag(kPartial) && size < get_count();
+    return static_cast<std::int64_t>(state_ - (std::uint64_t{size} << kFlagBitCount)) >=
+           std::int64_t{1} << kFlagBitCount;
   }
   // Precedes the first add_placement.
   void begin_placement(Picoseconds now) {
-    set_flag(kPartial, true);
+    state_ &= ~kNotPartial;
     last_placement_time_ = now;
   }
   // Requires `size` <= get_missing_size().
@@ -58,7 +59,7 @@ class alignas(32) ReceiverHalf {
   }
   // Requires that no byte is missing. Returns whether the placements have tiled the buffer.
   [[nodiscard]] bool end_placement() {
-    set_flag(kPartial, false);
+    state_ |= kNotPartial;
     set_flag(kPlaced, true);
     return hash_or_time_ == 0;
   }
@@ -69,8 +70,10 @@ class alignas(32) ReceiverHalf {
   }
 
  private:
-  static constexpr std::uint8_t kPartial = 32;
-  static constexpr std::uint8_t kPlaced = 64;
+  static constexpr std::uint8_t kPlaced = 32;
+  // Set before the first placement and after the last. `state_` is then negative, with or without
+  // a packet's size.
+  static constexpr std::uint64_t kNotPartial = std::uint64_t{3} << 62;
   static constexpr int kFlagBitCount = 8;
 
   // Bijective. A last multiplication, as in mix_bits, would not change which sums are equal.
@@ -83,9 +86,10 @@ class alignas(32) ReceiverHalf {
     return hash_offset(offset + size) - hash_offset(offset);
   }
 
-  [[nodiscard]] std::uint64_t get_count() const { return state_ >> kFlagBitCount; }
+  [[nodiscard]] std::uint64_t get_count() const { return (state_ & ~kNotPartial) >> kFlagBitCount; }
 
-  std::uint64_t state_ = 0;         // Above the flags: the missing size, then the delivery order.
+  std::uint64_t state_ =
+      kNotPartial;                  // Above the flags: the missing size, then the delivery order.
   std::uint64_t hash_or_time_ = 0;  // The hash of the missing ranges, then the delivery time.
   Picoseconds last_placement_time_{0};
   Picoseconds max_gap_{0};

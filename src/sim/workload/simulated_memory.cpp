@@ -31,9 +31,9 @@ void SimulatedMemory::start_step(std::uint32_t step) {
   }
 }
 
-void SimulatedMemory::record_boundary_placement(std::uint32_t index, std::uint64_t offset,
+void SimulatedMemory::record_boundary_placement(ReceiverHalf& half, std::uint64_t offset,
                                                 std::uint32_t size, Picoseconds now) {
-  ReceiverHalf& half = halves_[index];
+  const auto index = static_cast<std::uint32_t>(&half - halves_.data());
   if (half.is_placed()) {
     throw_violation(index, "a duplicate was placed into a complete buffer", now);
   }
@@ -98,7 +98,7 @@ bool SimulatedMemory::place_irregular_payload(const transport::Placement& placem
     }
     return false;
   }
-  record_placement(index, offset, placement.size, now);
+  record_placement(halves_[index], offset, placement.size, now);
   if (!buffers_.empty() && placement.size != 0) {
     SPRAY_CHECK(payload.bytes.size() == placement.size);
     copy_payload(index, offset, payload.bytes, now);

@@ -47,8 +47,8 @@ class SimulatedMemory {
         [[unlikely]] {
       return place_irregular_payload(placement, payload, now);
     }
-    record_placement(static_cast<std::uint32_t>(placement.address >> kOffsetBits),
-                     placement.address & kOffsetMask, placement.size, now);
+    record_placement(get_half(placement.address), placement.address & kOffsetMask, placement.size,
+                     now);
     return true;
   }
 
@@ -59,12 +59,15 @@ class SimulatedMemory {
     return index < halves_.size() && (source_address & kRealPayloadBit) == 0 &&
            source_address == get_expected_source_address(index) + (address & kOffsetMask);
   }
-  // Takes an expected payload at `offset` in the buffer of write `index`.
-  [[gnu::always_inline]] void record_placement(std::uint32_t index, std::uint64_t offset,
+  // Of the write whose buffer has `address`, which must be in the region.
+  [[nodiscard]] ReceiverHalf& get_half(std::uint64_t address) {
+    return halves_[address >> kOffsetBits];
+  }
+  // Takes an expected payload at `offset` in the buffer of the write of `half`.
+  [[gnu::always_inline]] void record_placement(ReceiverHalf& half, std::uint64_t offset,
                                                std::uint32_t size, Picoseconds now) {
-    ReceiverHalf& half = halves_[index];
     if (!half.is_inner_placement(size)) [[unlikely]] {
-      record_boundary_placement(index, offset, size, now);
+      record_boundary_placement(half, offset, size, now);
       return;
     }
     half.add_placement(offset, size, now);
@@ -120,7 +123,7 @@ class SimulatedMemory {
   }
 
   // The first or last placement of a write, or one too many.
-  [[gnu::noinline]] void record_boundary_placement(std::uint32_t index, std::uint64_t offset,
+  [[gnu::noinline]] void record_boundary_placement(ReceiverHalf& half, std::uint64_t offset,
                                                    std::uint32_t size, Picoseconds now);
   // Real bytes, an overlapping write, a packet of a failed write, or a violation.
   [[gnu::noinline]] bool place_irregular_payload(const transport::Placement& placement,

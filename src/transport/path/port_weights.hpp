@@ -58,17 +58,14 @@ class PortWeights {
   using PlaneCounts = std::array<std::uint16_t, kMaxPlaneCount>;
   static constexpr int kShareBits = 14;
 
-  // The inner loop compiles to a few vector instructions.
   static void increment_counts(PlaneCounts& counts, PlaneMask planes) {
-    static constexpr std::array<std::uint16_t, 8> kBits = {1, 2, 4, 8, 16, 32, 64, 128};
-    std::uint16_t* count = counts.data();
+    using Vector [[gnu::vector_size(16), gnu::aligned(2), gnu::may_alias]] = std::int16_t;
+    constexpr Vector kBits = {1, 2, 4, 8, 16, 32, 64, 128};
+    Vector* vector = reinterpret_cast<Vector*>(counts.data());
     do {
-#pragma GCC unroll 1
-      for (const std::uint16_t bit : kBits) {
-        *count = static_cast<std::uint16_t>(*count + ((planes & bit) != 0 ? 1 : 0));
-        ++count;
-      }
-      planes >>= kBits.size();
+      // A comparison that holds gives -1.
+      *vector++ -= (kBits & static_cast<std::int16_t>(planes)) == kBits;
+      planes >>= 8;
     } while (planes != 0);
   }
   [[gnu::noinline]] PlaneMask finish_sample(const Profile& profile, Shape shape,

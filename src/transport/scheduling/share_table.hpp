@@ -32,18 +32,23 @@ class ShareTable {
     // Most updates change nothing.
     if (entry.is_active && entry.size.bits == encoded_size.bits &&
         entry.is_high_priority == is_high_priority) {
-      Totals others = totals;
+      Sums others = totals;
       others.add(entry, -1);
       if (others.would_raise(size, announced_count) == entry.is_raised) {
         return;
       }
     }
-    remove(entry);
+    if (entry.is_active && entry.is_high_priority == is_high_priority) {
+      totals.add(entry, -1);
+    } else {
+      remove(entry);
+    }
     entry.size = encoded_size;
     entry.is_active = true;
     entry.is_high_priority = is_high_priority;
     entry.is_raised = totals.would_raise(size, announced_count);
     totals.add(entry, 1);
+    totals.update_weights();
   }
 
   // The others leave the active `entry` only the share of its size, until its next update.
@@ -52,19 +57,22 @@ class ShareTable {
     totals.add(entry, -1);
     entry.is_raised = false;
     totals.add(entry, 1);
+    totals.update_weights();
   }
 
   void remove(Entry& entry) {
     if (entry.is_active) {
       entry.is_active = false;
-      totals_[entry.is_high_priority ? 1 : 0].add(entry, -1);
+      Totals& totals = totals_[entry.is_high_priority ? 1 : 0];
+      totals.add(entry, -1);
+      totals.update_weights();
     }
   }
 
   // The weight of the active `entry` on the scale of the normal priority.
   [[nodiscard]] float get_weight(const Entry& entry) const {
     return entry.is_high_priority && totals_[0].count != 0
-               ? get_share(entry) * totals_[0].get_weight() / kNormalShare
+               ? get_share(entry) * totals_[0].weight / kNormalShare
                : totals_[entry.is_high_priority ? 1 : 0].get_weight(entry);
   }
 
@@ -75,7 +83,7 @@ class ShareTable {
       return 1 / static_cast<float>(get_count() + 1);
     }
     const Totals& totals = totals_[entry.is_high_priority ? 1 : 0];
-    return totals.get_weight(entry) / totals.get_weight() * get_priority_share(entry);
+    return totals.get_weight(entry) / totals.weight * get_priority_share(entry);
   }
   // The share of the active `entry` if it is raised.
   [[nodiscard]] float get_min_share(const Entry& entry) const {
@@ -90,8 +98,7 @@ class ShareTable {
   }
 
  private:
-  // The raised weight is derived from these, since hundreds of entries would keep old values of it.
-  struct Totals {
+  struct Sums {
     std::int64_t size = 0;
     std::int64_t unraised_size = 0;
     std::uint32_t count = 0;
@@ -110,19 +117,25 @@ class ShareTable {
                            kMinEqualShare * static_cast<float>(raised_count + 1)) <
              kMinEqualShare * static_cast<float>(unraised_size);
     }
-    [[nodiscard]] float get_weight() const {
-      const auto sum = static_cast<float>(size);
-      return raised_count == 0
-                 ? sum
-                 : std::max(sum, static_cast<float>(unraised_size) /
-                                     (1 - kMinEqualShare * static_cast<float>(raised_count) /
-                                              static_cast<float>(count)));
+  };
+
+  // The raised weight is kept here, since hundreds of entries would keep old values of it.
+  struct Totals : Sums {
+    float weight = 0;
+    float raised_weight = 0;  // Valid if `raised_count` != 0.
+
+    void update_weights() {
+      weight = static_cast<float>(size);
+      if (raised_count != 0) {
+        weight = std::max(weight, static_cast<float>(unraised_size) /
+                                      (1 - kMinEqualShare * static_cast<float>(raised_count) /
+                                               static_cast<float>(count)));
+        raised_weight = kMinEqualShare * weight / static_cast<float>(count);
+      }
     }
     [[nodiscard]] float get_weight(const Entry& entry) const {
-      return entry.is_raised && entry.is_active
-                 ? std::max(entry.size.decode(),
-                            kMinEqualShare * get_weight() / static_cast<float>(count))
-                 : entry.size.decode();
+      return entry.is_raised && entry.is_active ? std::max(entry.size.decode(), raised_weight)
+                                                : entry.size.decode();
     }
   };
 
