@@ -112,11 +112,11 @@ std::optional<Picoseconds> compute_reuse_time(const metrics::FaultTotals& fault)
 
 metrics::Histogram compute_departure_times(const metrics::FaultTotals& fault) {
   metrics::Histogram times;
-  for (const auto& [nic, sender] : fault.senders) {
+  fault.senders.visit_senders([&](const metrics::SenderExposure& sender) {
     if (const std::optional<Picoseconds> time = compute_departure_time(sender)) {
       times.add_value(*time);
     }
-  }
+  });
   return times;
 }
 

@@ -218,11 +218,8 @@ void LeafRecorder::record_path_event(NicId nic, const transport::PathEvent& even
 
   for (const Fault* fault : fault_selector_.get_link_faults(chunk_.start_time, event.time, link)) {
     if (event.time >= fault->start && event.time < fault->end) {
-      auto& verdicts =
-          chunk_.totals.faults[fault_selector_.get_index(*fault)].senders[nic].verdicts;
-      if (verdicts.size() < SenderExposure::kMaxVerdictCount) {
-        verdicts.push_back({event.time, event.is_retired ? 1U : 0U});
-      }
+      chunk_.totals.faults[fault_selector_.get_index(*fault)].senders.add_verdict(nic, event.time,
+                                                                                  event.is_retired);
     }
   }
 }
@@ -259,7 +256,7 @@ void LeafRecorder::record_fault_loss(std::uint32_t fault_index, LinkId link, Nic
   totals.last_loss_time = std::max(totals.last_loss_time, time);
   if (get_lossy_link(context_.scenario->faults[fault_index])) {
     // Nothing acknowledges a parity packet, so its sender cannot learn from that loss.
-    totals.senders[source].merge({is_parity ? kNever : time, time, {}});
+    totals.senders.add_use(source, time, is_parity ? kNever : time);
   }
 }
 
@@ -272,7 +269,7 @@ void LeafRecorder::record_fault_crossing(std::uint32_t fault_index, NicId source
     }
   } else if (time < fault.end) {
     if (get_lossy_link(fault)) {
-      chunk_.totals.faults[fault_index].senders[source].merge({kNever, time, {}});
+      chunk_.totals.faults[fault_index].senders.add_use(source, time, kNever);
     }
   } else if (time - fault.end < FaultTotals::kReuseHorizon) {
     std::vector<std::uint64_t>& bins = chunk_.totals.faults[fault_index].reuse_packets;

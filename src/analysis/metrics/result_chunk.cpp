@@ -54,14 +54,6 @@ std::uint64_t WriteTotals::get_write_count() const {
   return std::accumulate(outcome_counts.begin(), outcome_counts.end(), std::uint64_t{0});
 }
 
-void SenderExposure::merge(const SenderExposure& other) {
-  first_loss_time = std::min(first_loss_time, other.first_loss_time);
-  update_maximum(last_use_time, other.last_use_time);
-  merge_top_elements(
-      verdicts, other.verdicts, kMaxVerdictCount,
-      [](const Verdict& left, const Verdict& right) { return left.time < right.time; });
-}
-
 void Recovery::merge(const Recovery& other) {
   if (std::tie(other.duration, nic) > std::tie(duration, other.nic)) {
     duration = other.duration;

@@ -13,6 +13,7 @@
 #include "analysis/metrics/histogram.hpp"
 #include "analysis/metrics/keyed_table.hpp"
 #include "analysis/metrics/link_id.hpp"
+#include "analysis/metrics/sender_exposures.hpp"
 #include "analysis/metrics/write_record.hpp"
 #include "analysis/suspects/evidence.hpp"
 #include "analysis/verdicts/drain_times.hpp"
@@ -77,26 +78,6 @@ struct WriteTotals {
   }
 };
 
-// What one sender did on a link with a fault that loses packets.
-struct SenderExposure {
-  static constexpr std::size_t kMaxVerdictCount = 16;
-  struct Verdict {
-    Picoseconds time;
-    std::uint64_t is_retired;
-  };
-
-  Picoseconds first_loss_time = kNever;
-  Picoseconds last_use_time = kUnset;  // Of a data packet, while the fault lasts.
-  std::vector<Verdict> verdicts;       // The first ones, in time order; from the sender's leaf.
-
-  void merge(const SenderExposure& other);
-
-  template <typename Archive>
-  void visit_state(Archive& archive) {
-    archive(first_loss_time, last_use_time, verdicts);
-  }
-};
-
 struct Counter {
   std::uint64_t value = 0;
 
@@ -155,7 +136,7 @@ struct FaultTotals {
   std::uint64_t baseline_packets = 0;
   // The same in each kReuseBin after the fault's end, up to kReuseHorizon.
   std::vector<std::uint64_t> reuse_packets;
-  HashedTable<NicId, SenderExposure> senders;  // Only if the target is one link.
+  SenderExposures senders;  // Only if the target is one link.
 
   void merge(const FaultTotals& other);
 

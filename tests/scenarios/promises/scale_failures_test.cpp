@@ -21,12 +21,12 @@ TEST(GrayLinkTest, SendersLeaveTheLinkWithinTensOfMicroseconds) {
   const metrics::Totals totals = fuzz::record_run(parse_scenario(kGrayRing)).totals;
   const metrics::FaultTotals fault = totals.faults.get_value(0);
   std::uint32_t sender_count = 0;
-  for (const auto& [nic, sender] : fault.senders) {
+  fault.senders.visit_senders([&](const metrics::SenderExposure& sender) {
     if (sender.first_loss_time != kNever) {
       ++sender_count;
-      EXPECT_LE(sender.last_use_time - sender.first_loss_time, 30us) << "NIC " << nic;
+      EXPECT_LE(sender.last_use_time - sender.first_loss_time, 30us) << "NIC " << sender.sender;
     }
-  }
+  });
   EXPECT_GT(sender_count, 0);
   EXPECT_EQ(totals.counters.timeouts, 0);
 
@@ -60,11 +60,11 @@ std::vector<Picoseconds> measure_entropy_departure_times(const std::string& seed
   const metrics::FaultTotals totals =
       fuzz::record_run(parse_scenario(text, {"seed=" + seed})).totals.faults.get_value(0);
   std::vector<Picoseconds> times;
-  for (const auto& [nic, sender] : totals.senders) {
+  totals.senders.visit_senders([&](const metrics::SenderExposure& sender) {
     if (sender.first_loss_time != kNever) {
       times.push_back(sender.last_use_time - sender.first_loss_time);
     }
-  }
+  });
   std::ranges::sort(times);
   return times;
 }

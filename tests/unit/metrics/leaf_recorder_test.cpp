@@ -176,10 +176,14 @@ TEST(LeafRecorderTest, CountsAFaultsTrafficBeforeDuringAndAfterIt) {
 
   EXPECT_EQ(fault.baseline_packets, 2);
   EXPECT_THAT(fault.reuse_packets, testing::ElementsAre(1, 0, 1));
-  const SenderExposure& sender = fault.senders.at(3);
-  EXPECT_EQ(sender.first_loss_time, 100us);
-  EXPECT_EQ(sender.last_use_time, 120us);
-  EXPECT_EQ(sender.verdicts.size(), 1);
+  std::vector<NicId> senders;
+  fault.senders.visit_senders([&](const SenderExposure& sender) {
+    senders.push_back(sender.sender);
+    EXPECT_EQ(sender.first_loss_time, 100us);
+    EXPECT_EQ(sender.last_use_time, 120us);
+    EXPECT_EQ(sender.verdicts.size(), 1);
+  });
+  EXPECT_THAT(senders, testing::ElementsAre(3));
 }
 
 }  // namespace

@@ -11,10 +11,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Picoseconds compute_one_departure(const std::vector<metrics::SenderExposure::Verdict>& verdicts) {
+Picoseconds compute_one_departure(const std::vector<std::pair<Picoseconds, int>>& verdicts) {
   metrics::FaultTotals fault;
-  fault.senders[0] = {.first_loss_time = 100us, .last_use_time = 500us, .verdicts = verdicts};
-  fault.senders[1] = {.first_loss_time = kNever, .last_use_time = 900us, .verdicts = {}};
+  fault.senders.add_use(0, 100us, /*loss_time=*/100us);
+  fault.senders.add_use(1, 900us, /*loss_time=*/kNever);
+  fault.senders.add_use(0, 500us, /*loss_time=*/kNever);
+  for (const auto& [time, is_retired] : verdicts) {
+    fault.senders.add_verdict(0, time, is_retired != 0);
+  }
   return *compute_departure_times(fault).get_percentile(100);
 }
 
