@@ -8,7 +8,7 @@ endif()
 # So only tests/unit/suspects instruments it, in copies of its own.
 if(SPRAY_SANITIZERS STREQUAL thread)
   set(search_sources event_groups explainer interval_search likelihood model_search
-                     observation_table)
+                     observation_table packet_counter)
   list(TRANSFORM search_sources REPLACE ".+" "${CMAKE_CURRENT_SOURCE_DIR}/suspects/\\0.cpp")
   set_source_files_properties(${search_sources} PROPERTIES COMPILE_OPTIONS
                                                            "-fno-sanitize=thread;-O2")

@@ -29,4 +29,29 @@ inline void run_in_parallel(std::size_t count, std::uint32_t thread_count,
   }
 }
 
+// Limits the running threads of nested parallel loops to `thread_count`, the first caller included.
+class ThreadBudget {
+ public:
+  explicit ThreadBudget(std::uint32_t thread_count) : idle_count_(std::int64_t{thread_count} - 1) {}
+
+  [[nodiscard]] std::size_t get_idle_count() const {
+    return static_cast<std::size_t>(std::max<std::int64_t>(idle_count_, 0));
+  }
+
+  // Calls `run_share` once for the calling thread and once for each idle one, at most `max_count`
+  // times. A thread that has finished its share counts as idle while it waits for the others.
+  void run_on_idle_threads(std::size_t max_count, const std::function<void()>& run_share) {
+    const std::size_t count = std::min(get_idle_count() + 1, max_count);
+    idle_count_ -= static_cast<std::int64_t>(count) - 1;
+    run_in_parallel(count, static_cast<std::uint32_t>(count), [&](std::size_t /*index*/) {
+      run_share();
+      ++idle_count_;
+    });
+    --idle_count_;
+  }
+
+ private:
+  std::atomic<std::int64_t> idle_count_;  // Can be negative for a while.
+};
+
 }  // namespace spray

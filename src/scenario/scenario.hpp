@@ -243,6 +243,8 @@ struct OutputConfig {
   // `watch_links`: at most one is set. Only the targets and their coordinates count.
   std::uint32_t deepest_port_count = 0;
   std::vector<Fault> watched_targets;
+  // Has no key, and is not saved. False for a control run and for a forecast's samples.
+  bool finds_suspects = true;
 
   [[nodiscard]] bool watches_links() const {
     return deepest_port_count != 0 || !watched_targets.empty();
@@ -252,7 +254,8 @@ struct OutputConfig {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(write_share, bin, watches_all_nics, watched_nics, deepest_port_count, watched_targets);
+    archive(write_share, bin, watches_all_nics, watched_nics, deepest_port_count, watched_targets,
+            finds_suspects);
   }
 };
 

@@ -6,6 +6,8 @@
 #include <map>
 #include <numeric>
 
+#include "base/portable_math.hpp"
+
 namespace spray::suspects {
 
 std::string describe_component(const Component& component) {
@@ -51,7 +53,19 @@ ComponentIndex::ComponentIndex(const Scenario& scenario, const Topology& topolog
       first_core_link_(first_fabric_link_ + topology.get_leaf_count() * spine_count_),
       first_nic_(first_core_link_ + (has_pods_ ? first_core_ - kFirstSpine : 0)),
       first_host_(first_nic_ + scenario.fabric.get_nic_count()),
-      site_count_(first_host_ + (host_size_ > 1 ? scenario.fabric.host_count : 0)) {}
+      site_count_(first_host_ + (host_size_ > 1 ? scenario.fabric.host_count : 0)) {
+  const std::array first_sites{kFabricSite, kFirstSpine,        first_core_,
+                               first_leaf_, first_fabric_link_, first_core_link_,
+                               first_nic_,  first_host_,        site_count_};
+  for (std::size_t kind = 0; kind < peer_counts_.size(); ++kind) {
+    const SiteId site = first_sites.at(kind / 2);
+    first_ids_.at(kind / 2) = get_id(site);
+    const bool has_one_component = kind % 2 == 1 || (is_endpoint(site) && !has_several_ports_);
+    const double count = static_cast<double>(first_sites.at(kind / 2 + 1) - site) *
+                         (has_one_component ? 1 : stride_ - 1);
+    peer_counts_.at(kind) = {count, count == 0 ? 0.0 : approximate_log(count)};
+  }
+}
 
 Component ComponentIndex::get_component(ComponentId id) const {
   const SiteId site = get_site(id);
@@ -90,15 +104,6 @@ Component ComponentIndex::get_component(ComponentId id) const {
     return make_pod_component(FaultTarget::kSpine, site - kFirstSpine);
   }
   return {FaultTarget::kPlane, plane};
-}
-
-double ComponentIndex::count_peers(ComponentId id) const {
-  const std::array first_sites{kFabricSite, kFirstSpine,        first_core_,
-                               first_leaf_, first_fabric_link_, first_core_link_,
-                               first_nic_,  first_host_,        site_count_};
-  const auto* const end = std::ranges::upper_bound(first_sites, get_site(id));
-  return static_cast<double>(*end - *(end - 1)) *
-         (spans_planes(id) || (is_endpoint(get_site(id)) && !has_several_ports_) ? 1 : stride_ - 1);
 }
 
 SiteId ComponentIndex::get_link_site(std::uint32_t leaf, std::size_t link_index) const {

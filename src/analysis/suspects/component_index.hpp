@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -111,7 +112,12 @@ class ComponentIndex {
   }
   [[nodiscard]] Component get_component(ComponentId id) const;
   // How many components are of the same kind.
-  [[nodiscard]] double count_peers(ComponentId id) const;
+  [[nodiscard]] double count_peers(ComponentId id) const {
+    return peer_counts_[get_kind(id)].count;
+  }
+  [[nodiscard]] double get_log_peer_count(ComponentId id) const {
+    return peer_counts_[get_kind(id)].log_count;
+  }
 
   [[nodiscard]] SiteId get_nic_site(NicId nic) const { return first_nic_ + nic; }
   // A host with one NIC is that NIC.
@@ -205,6 +211,19 @@ class ComponentIndex {
 
  private:
   static constexpr SiteId kFirstSpine = 1;
+  static constexpr std::size_t kSiteKindCount = 8;
+
+  struct PeerCount {
+    double count;
+    double log_count;
+  };
+
+  // Twice the index of its site's kind, plus 1 if it spans the planes.
+  [[nodiscard]] std::size_t get_kind(ComponentId id) const {
+    const auto count =
+        std::ranges::count_if(first_ids_, [id](ComponentId first) { return first <= id; });
+    return 2 * (count - 1) + (spans_planes(id) ? 1 : 0);
+  }
 
   [[nodiscard]] static std::uint32_t get_spine_index(const Route& route) {
     return route.spine == kNoSpine ? 0 : route.spine;
@@ -238,6 +257,8 @@ class ComponentIndex {
   SiteId first_nic_;
   SiteId first_host_;
   std::uint32_t site_count_;
+  std::array<ComponentId, kSiteKindCount> first_ids_{};      // Of each kind of site.
+  std::array<PeerCount, 2 * kSiteKindCount> peer_counts_{};  // By get_kind.
 };
 
 }  // namespace spray::suspects

@@ -34,14 +34,16 @@ Congestion CongestionLog::find_congestion(std::uint32_t link_index, Picoseconds 
   Congestion result = Congestion::kNone;
   for (std::int64_t epoch = std::max<std::int64_t>(begin.count(), 0) >> epoch_shift_;
        !entries_.empty() && epoch <= end.count() >> epoch_shift_; ++epoch) {
-    const auto has_entry = [&](std::uint32_t is_overflow) {
-      return std::ranges::binary_search(
-          entries_, Entry{static_cast<std::uint64_t>(epoch), link_index, is_overflow});
-    };
-    if (has_entry(1)) {
-      return Congestion::kOverflow;
+    const Entry key{static_cast<std::uint64_t>(epoch), link_index, /*is_overflow=*/1};
+    // Of the link's entries in the epoch, the worse is the last.
+    const auto next = std::ranges::upper_bound(entries_, key);
+    if (next != entries_.begin() && next[-1].epoch == key.epoch &&
+        next[-1].link_index == link_index) {
+      if (next[-1].is_overflow != 0) {
+        return Congestion::kOverflow;
+      }
+      result = Congestion::kTrimming;
     }
-    result = has_entry(0) ? Congestion::kTrimming : result;
   }
   return result;
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "base/parallel.hpp"
 
 namespace spray::suspects {
 namespace {
@@ -78,7 +79,8 @@ void LeafEvidence::merge(const LeafEvidence& other) {
 }
 
 void append_step_evidence(const Scenario& scenario, const Topology& topology,
-                          Evidence step_evidence, Evidence& run_evidence) {
+                          Evidence step_evidence, Evidence& run_evidence,
+                          std::uint32_t thread_count) {
   // Without trimming, marks precede an overflow only if a full queue holds this many marked
   // packets.
   constexpr double kMinMarkedPacketCount = 6.0;
@@ -90,8 +92,12 @@ void append_step_evidence(const Scenario& scenario, const Topology& topology,
       !fabric.trimming && marked_packet_count < kMinMarkedPacketCount;
   const Picoseconds epoch{std::int64_t{1} << get_congestion_epoch_shift(fabric)};
   std::vector<CongestionLog> logs(topology.get_leaf_count());
+  std::vector<LeafEvidence*> leaves;
+  std::size_t departure_count = 0;
   for (auto& [leaf, leaf_evidence] : step_evidence) {
     logs[leaf] = std::exchange(leaf_evidence.congestion, {});
+    leaves.push_back(&leaf_evidence);
+    departure_count += leaf_evidence.data_log.departures.size();
   }
   const auto find_congestion = [&](const auto& packets, Picoseconds time) {
     Congestion congestion = can_overflow_unmarked ? Congestion::kOverflow : Congestion::kNone;
@@ -111,7 +117,10 @@ void append_step_evidence(const Scenario& scenario, const Topology& topology,
     }
     return static_cast<std::uint8_t>(congestion);
   };
-  for (auto& [leaf, leaf_evidence] : step_evidence) {
+  constexpr std::size_t kMinParallelDepartureCount = 4096;
+  thread_count = departure_count < kMinParallelDepartureCount ? 1 : thread_count;
+  run_in_parallel(leaves.size(), thread_count, [&](std::size_t index) {
+    LeafEvidence& leaf_evidence = *leaves[index];
     for (PacketLog* log : {&leaf_evidence.data_log, &leaf_evidence.control_log}) {
       for (Departure& departure : log->departures) {
         departure.congestion = find_congestion(departure, departure.time);
@@ -121,7 +130,7 @@ void append_step_evidence(const Scenario& scenario, const Topology& topology,
         .visit_routes([&](RouteEvents& events) {
           events.congestion = find_congestion(events, events.first_time) & 3U;
         });
-  }
+  });
   run_evidence.merge(std::move(step_evidence));
 }
 

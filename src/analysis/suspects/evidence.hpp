@@ -158,7 +158,8 @@ using Evidence = metrics::KeyedTable<std::uint32_t, LeafEvidence>;  // By leaf.
 // Adds the evidence of all leaves in the next step to that of the run. It first sets `congestion`
 // in each departure and reported loss to the worst Congestion on its route at its time.
 void append_step_evidence(const Scenario& scenario, const Topology& topology,
-                          Evidence step_evidence, Evidence& run_evidence);
+                          Evidence step_evidence, Evidence& run_evidence,
+                          std::uint32_t thread_count = 1);
 
 // The spines that a path label can tell apart.
 inline std::uint32_t count_named_spines(const Scenario& scenario) {

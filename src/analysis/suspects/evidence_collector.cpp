@@ -55,7 +55,9 @@ EvidenceCollector::EvidenceCollector(const metrics::LeafContext& context)
       context.plan->compute_run_load(context.get_nics(), workload::EdgeDirection::kIncoming)
               .packet_count /
           std::max(context.plan->compute_run_load().packet_count, 1.0));
-  const auto threshold = static_cast<std::uint64_t>(PacketLog::kHashCount / period);
+  const std::uint64_t threshold = context.scenario->output.finds_suspects
+                                      ? static_cast<std::uint64_t>(PacketLog::kHashCount / period)
+                                      : 0;
   evidence_.data_log = {threshold, static_cast<std::uint64_t>(share * kMaxDataLogSize), {}, {}};
   evidence_.control_log = {
       threshold, static_cast<std::uint64_t>(share * kMaxControlLogSize), {}, {}};

@@ -2,19 +2,33 @@
 
 #include <algorithm>
 #include <queue>
-
-#include "base/portable_math.hpp"
+#include <ranges>
+#include <tuple>
 
 namespace spray::suspects {
+namespace {
 
-std::vector<EventId> list_events(std::span<const Hypothesis> hypotheses) {
+std::vector<EventId> merge_events(auto&& hypotheses) {
   std::vector<EventId> events;
   for (const Hypothesis& hypothesis : hypotheses) {
     events.insert(events.end(), hypothesis.events.begin(), hypothesis.events.end());
   }
-  std::ranges::sort(events);
+  if (!std::ranges::is_sorted(events)) {
+    std::ranges::stable_sort(events);  // Faster than std::sort on ascending runs.
+  }
   events.erase(std::unique(events.begin(), events.end()), events.end());
   return events;
+}
+
+}  // namespace
+
+std::vector<EventId> list_events(std::span<const Hypothesis> hypotheses) {
+  return merge_events(hypotheses);
+}
+
+std::vector<EventId> list_events(const Model& model, std::span<const ComponentId> components) {
+  const auto get_hypotheses = [&](ComponentId id) { return std::span(model.at(id)); };
+  return merge_events(components | std::views::transform(get_hypotheses) | std::views::join);
 }
 
 std::size_t count_events(const Model& model, std::span<const ComponentId> components) {
@@ -37,12 +51,12 @@ const Hypothesis& get_largest_hypothesis(std::span<const Hypothesis> hypotheses)
 double compute_component_cost(const ComponentIndex& components, ComponentId component) {
   // The switches of one index fail together less often than one does.
   constexpr double kSwitchSetCost = 3.0;
-  return approximate_log(components.count_peers(component)) +
+  return components.get_log_peer_count(component) +
          (components.is_switch_set(component) ? kSwitchSetCost : 0.0);
 }
 
 bool Explainer::is_in_model(ComponentId component) const {
-  return component != removed_component && model.contains(component);
+  return component != removed_component && are_in_model[component];
 }
 
 double Explainer::compute_added_cost(ComponentId component) const {
@@ -51,15 +65,8 @@ double Explainer::compute_added_cost(ComponentId component) const {
 
 Likelihood::Fit Explainer::fit_component(ComponentId component,
                                          std::span<const EventId> events) const {
-  std::vector<ComponentEvent> component_events;
-  for (const EventId id : events) {
-    table.visit_components(id, [&](ComponentId other, ComponentEvent event) {
-      if (other == component) {
-        component_events.push_back(event);
-      }
-    });
-  }
-  return likelihood.fit_component(component, component_events, /*extends_fault=*/false);
+  return likelihood.fit_component(component, table.select_events(component, events),
+                                  /*extends_fault=*/false);
 }
 
 std::vector<Explanation> Explainer::explain_at_each_depth(ComponentId component,
@@ -77,8 +84,10 @@ std::vector<Explanation> Explainer::explain_at_each_depth(ComponentId component,
                                    : get_depth(other) >= static_cast<int>(index)) &&
              restriction.is_allowed(other);
     };
-    results.at(index) = Explainer{table, own_likelihood, model, removed_component}.explain_events(
-        events, {is_allowed, std::nullopt, index == 0 ? restriction.min_single_gain : HUGE_VAL});
+    results.at(index) =
+        Explainer{table, own_likelihood, are_in_model, removed_component}.explain_events(
+            events,
+            {is_allowed, std::nullopt, index == 0 ? restriction.min_single_gain : HUGE_VAL});
   };
   // With threads, all run at once, before it is known which are needed.
   if (likelihood.uses_threads(events.size())) {
@@ -105,11 +114,13 @@ Explanation Explainer::explain_events(std::span<const EventId> events,
                                       const Restriction& restriction) const {
   const Likelihood::Restorer restorer(likelihood, events);
   const EventGroups groups(table, likelihood, events, [&](ComponentId component) {
-    return component == restriction.deferred_component || restriction.is_allowed(component);
+    return component == restriction.deferred_component || restriction.is_allowed(component)
+               ? compute_added_cost(component)
+               : HUGE_VAL;
   });
   Explanation result;
   const std::vector<const ComponentEvents*> added_groups =
-      add_best_groups(groups.get_groups(), restriction, result);
+      add_best_groups(groups.get_groups(), events.size(), restriction, result);
   // The last one has been fitted with all others.
   for (std::size_t index = 0; index + 1 < added_groups.size(); ++index) {
     const ComponentEvents& group = *added_groups[index];
@@ -142,58 +153,144 @@ void Explainer::add_fit(ComponentId component, Likelihood::Fit fit, Explanation&
   result.model[component] = std::move(fit.hypotheses);
 }
 
+// Bounds on gains with the indexes of their groups, the largest first. Most of its initial entries
+// are removed once and for all, so those are a sorted array and only later ones are a heap.
+class Explainer::GroupQueue {
+ public:
+  using Entry = std::pair<double, std::size_t>;
+
+  explicit GroupQueue(std::vector<Entry> entries) : sorted_entries_(std::move(entries)) {
+    std::ranges::sort(sorted_entries_);
+  }
+
+  // 0 if the queue is empty.
+  [[nodiscard]] double get_top_gain() const {
+    return is_heap_first()           ? heap_.top().first
+           : sorted_entries_.empty() ? 0.0
+                                     : sorted_entries_.back().first;
+  }
+  // Requires an entry.
+  Entry pop_entry() {
+    const bool is_from_heap = is_heap_first();
+    const Entry entry = is_from_heap ? heap_.top() : sorted_entries_.back();
+    is_from_heap ? heap_.pop() : sorted_entries_.pop_back();
+    return entry;
+  }
+  // Ignores an entry without a positive gain.
+  void push_entry(const Entry& entry) {
+    if (entry.first <= 0) {
+      return;
+    }
+    if (sorted_entries_.empty() || entry > sorted_entries_.back()) {
+      sorted_entries_.push_back(entry);
+    } else {
+      heap_.push(entry);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_heap_first() const {
+    return !heap_.empty() && (sorted_entries_.empty() || heap_.top() > sorted_entries_.back());
+  }
+
+  std::vector<Entry> sorted_entries_;  // Ascending.
+  std::priority_queue<Entry> heap_;
+};
+
+double Explainer::bound_gain(const ComponentEvents& group, double min_gain) const {
+  double max_gain = -kMinHypothesisCost - group.cost;
+  for (const ComponentEvent event : group.events) {
+    max_gain += likelihood.get_max_gain(event.id);
+  }
+  return max_gain <= min_gain ? max_gain
+                              : likelihood.compute_gain(group.component, group.events,
+                                                        is_in_model(group.component)) -
+                                    group.cost;
+}
+
+std::size_t Explainer::prefetch_gains(std::span<const ComponentEvents> groups,
+                                      GroupQueue& queue) const {
+  // The work for a thread repays its start, and later additions outdate few of the gains.
+  constexpr std::size_t kThreadEventCount = 4096;
+  constexpr std::size_t kTaskEventCount = 256;
+  ThreadBudget& threads = likelihood.get_threads();
+  const std::size_t max_event_count = (threads.get_idle_count() + 1) * kThreadEventCount;
+  std::vector<GroupQueue::Entry> entries;
+  std::vector<std::size_t> task_ends{0};  // In `entries`.
+  std::size_t event_count = 0;
+  std::size_t task_event_count = 0;
+  while (queue.get_top_gain() > 0 && event_count < max_event_count) {
+    entries.push_back(queue.pop_entry());
+    // A large group occupies only one thread.
+    const std::size_t count =
+        std::min(groups[entries.back().second].events.size(), kThreadEventCount);
+    event_count += count;
+    task_event_count += count;
+    if (task_event_count >= kTaskEventCount) {
+      task_ends.push_back(entries.size());
+      task_event_count = 0;
+    }
+  }
+  task_ends.push_back(entries.size());
+  std::atomic<std::size_t> next_task = 1;
+  threads.run_on_idle_threads(event_count / kMinParallelEventCount + 1, [&] {
+    for (std::size_t task = next_task++; task < task_ends.size(); task = next_task++) {
+      for (std::size_t index = task_ends[task - 1]; index < task_ends[task]; ++index) {
+        const double next_gain = index + 1 < entries.size() ? entries[index + 1].first : 0.0;
+        std::ignore = bound_gain(groups[entries[index].second], next_gain / 2);
+      }
+    }
+  });
+  for (std::size_t index = entries.size(); index-- != 0;) {
+    queue.push_entry(entries[index]);
+  }
+  return entries.size();
+}
+
 // An added hypothesis only lowers the gains of the others, so a stale gain is an upper bound.
 std::vector<const ComponentEvents*> Explainer::add_best_groups(
-    std::span<const ComponentEvents> groups, const Restriction& restriction,
-    Explanation& result) const {
-  const auto compute_gain = [&](const ComponentEvents& group) {
-    return likelihood.compute_gain(group.component, group.events, is_in_model(group.component));
-  };
-  std::priority_queue<std::pair<double, std::size_t>> queue;
-  std::pair<double, std::size_t> deferred_entry;
-  std::vector<double> costs(groups.size());
+    std::span<const ComponentEvents> groups, std::size_t event_count,
+    const Restriction& restriction, Explanation& result) const {
+  std::vector<GroupQueue::Entry> entries;
+  GroupQueue::Entry deferred_entry;
   for (std::size_t index = 0; index < groups.size(); ++index) {
     const ComponentEvents& group = groups[index];
-    costs[index] = compute_added_cost(group.component);
-    double gain = std::max(group.max_gain - kMinHypothesisCost, 0.0) - costs[index];
+    double gain = std::max(group.max_gain - kMinHypothesisCost, 0.0) - group.cost;
     if (group.component == restriction.deferred_component) {
       deferred_entry = {gain, index};
       continue;
     }
-    if (group.max_gain <= costs[index]) {
-      continue;
-    }
-    gain = gain >= restriction.min_single_gain ? compute_gain(group) - costs[index] : gain;
+    gain = gain >= restriction.min_single_gain ? bound_gain(group, -HUGE_VAL) : gain;
     if (gain >= restriction.min_single_gain) {
       result.single_gains.emplace_back(group.component, gain);
     }
     if (gain > 0) {
-      queue.emplace(gain, index);
+      entries.emplace_back(gain, index);
     }
   }
+  GroupQueue queue(std::move(entries));
   std::vector<const ComponentEvents*> added_groups;
-  while (!queue.empty() && queue.top().first > 0) {
-    const std::size_t index = queue.top().second;
-    queue.pop();
-    const double next_gain = queue.empty() ? 0.0 : std::max(queue.top().first, 0.0);
-    const ComponentEvents& group = groups[index];
-    double max_gain = -kMinHypothesisCost - costs[index];
-    for (const ComponentEvent event : group.events) {
-      max_gain += likelihood.get_max_gain(event.id);
+  for (std::size_t prefetched_count = 0; queue.get_top_gain() > 0;) {
+    if (prefetched_count == 0 && likelihood.uses_threads(event_count)) {
+      prefetched_count = prefetch_gains(groups, queue);
     }
-    const double gain = max_gain <= next_gain / 2 ? max_gain : compute_gain(group) - costs[index];
+    prefetched_count -= prefetched_count != 0 ? 1 : 0;
+    const std::size_t index = queue.pop_entry().second;
+    const double next_gain = queue.get_top_gain();
+    const ComponentEvents& group = groups[index];
+    const double gain = bound_gain(group, next_gain / 2);
     if (gain <= 0) {
       continue;
     }
     if (gain < next_gain) {
-      queue.emplace(gain, index);
+      queue.push_entry({gain, index});
       continue;
     }
     add_fit(group.component, fit_group(group), result);
     if (added_groups.empty()) {
       result.first_depth =
           table.get_components().get_depth(table.get_components().get_site(group.component));
-      queue.push(deferred_entry);
+      queue.push_entry(deferred_entry);
     }
     added_groups.push_back(&group);
   }

@@ -16,6 +16,8 @@ using Model = std::map<ComponentId, std::vector<Hypothesis>>;
 
 // Of all `hypotheses`, ascending.
 std::vector<EventId> list_events(std::span<const Hypothesis> hypotheses);
+// Of the hypotheses of `components`, which are in `model`, ascending.
+std::vector<EventId> list_events(const Model& model, std::span<const ComponentId> components);
 // Of those of `components` that `model` has, with repetitions.
 std::size_t count_events(const Model& model, std::span<const ComponentId> components);
 // The one with the most events. Requires at least one.
@@ -41,8 +43,8 @@ struct Restriction {
 struct Explainer {
   const ObservationTable& table;
   Likelihood& likelihood;
-  const Model& model;
-  std::optional<ComponentId> removed_component{};  // It counts as absent from `model`.
+  const std::vector<bool>& are_in_model;           // By component.
+  std::optional<ComponentId> removed_component{};  // It counts as absent from the model.
 
   // Adds the best allowed component while the score rises, and then refits or removes each.
   [[nodiscard]] Explanation explain_events(std::span<const EventId> events,
@@ -57,14 +59,22 @@ struct Explainer {
                                               std::span<const EventId> events) const;
 
  private:
+  class GroupQueue;
+
   [[nodiscard]] bool is_in_model(ComponentId component) const;
   // As compute_component_cost, but 0 if the model has it.
   [[nodiscard]] double compute_added_cost(ComponentId component) const;
   // Its gain is less compute_added_cost.
   [[nodiscard]] Likelihood::Fit fit_group(const ComponentEvents& group) const;
+  // The gain of that fit, or an upper bound on it if that is at most `min_gain`.
+  [[nodiscard]] double bound_gain(const ComponentEvents& group, double min_gain) const;
+  // Lets the idle threads fill the likelihood's cache with the gains of the first groups of
+  // `queue`. Returns how many groups that covered.
+  std::size_t prefetch_gains(std::span<const ComponentEvents> groups, GroupQueue& queue) const;
   // These add hypotheses to the likelihood and to `result`. The first returns their groups in
   // order.
   std::vector<const ComponentEvents*> add_best_groups(std::span<const ComponentEvents> groups,
+                                                      std::size_t event_count,
                                                       const Restriction& restriction,
                                                       Explanation& result) const;
   void add_fit(ComponentId component, Likelihood::Fit fit, Explanation& result) const;

@@ -1,6 +1,8 @@
 #include "analysis/suspects/interval_search.hpp"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
 
 #include "base/portable_math.hpp"
@@ -18,7 +20,7 @@ constexpr int kRefinementCount = 3;
 
 double add_probabilities(double first, double second) { return first + second - first * second; }
 
-double compute_event_probability(const Trial& trial, double probability) {
+double compute_event_probability(const auto& trial, double probability) {
   const double own =
       trial.crossing_count == 2 ? add_probabilities(probability, probability) : probability;
   return std::min(kMaxProbability, add_probabilities(trial.probability, own));
@@ -39,7 +41,27 @@ struct OpenInterval {
 }  // namespace
 
 IntervalSearch::IntervalSearch(std::span<const Trial> trials, Prior prior)
-    : trials_(trials), prior_(prior), steps_(trials.size()) {}
+    : trials_(trials), prior_(prior), steps_(trials.size()) {
+  // Direct-mapped. A collision only repeats a class.
+  constexpr int kMaxSlotBitCount = 10;
+  const int shift =
+      32 - std::min(static_cast<int>(std::bit_width(trials.size())), kMaxSlotBitCount);
+  std::array<std::uint32_t, 1 << kMaxSlotBitCount> slots;  // NOLINT(*-member-init)
+  std::fill_n(slots.begin(), std::size_t{1} << (32 - shift), UINT32_MAX);
+  classes_.reserve(std::min(trials.size(), slots.size()));
+  for (std::size_t index = 0; index < trials.size(); ++index) {
+    const Trial& trial = trials[index];
+    const std::uint32_t key =
+        std::bit_cast<std::uint32_t>(trial.probability) + trial.crossing_count;
+    std::uint32_t& slot = slots[(std::uint64_t{key * 0x9e3779b9U}) >> shift];
+    if (slot == UINT32_MAX || classes_[slot].probability != trial.probability ||
+        classes_[slot].crossing_count != trial.crossing_count) {
+      slot = static_cast<std::uint32_t>(classes_.size());
+      classes_.push_back({trial.probability, trial.crossing_count, 0.0});
+    }
+    steps_[index].class_index = slot;
+  }
+}
 
 double IntervalSearch::count_packets(std::size_t first, std::size_t last, bool is_inner) const {
   const Exposure& begin = trials_[first].exposure;
@@ -60,29 +82,28 @@ IntervalSearch::Result IntervalSearch::find_intervals(double probability, Picose
   OpenInterval interval;
   OpenInterval long_interval;
   std::size_t long_start_count = 0;
-  double event_gain = 0.0;
+  for (TrialClass& entry : classes_) {
+    entry.value =
+        approximate_log(compute_event_probability(entry, probability) / entry.probability);
+  }
+  double best_gain = 0.0;
   double gain_sum = 0.0;
   for (std::size_t index = 0; index < trials_.size(); ++index) {
     const Trial& trial = trials_[index];
     Step& step = steps_[index];
     step.has_end = false;
-    step.previous_gain = result.gain;
-    step.start_gain = result.gain - interval_cost - gain_sum;
+    step.previous_gain = best_gain;
+    step.start_gain = best_gain - interval_cost - gain_sum;
     interval.consider_start(step.start_gain + hazard * trial.exposure.before, index);
     for (; trial.time - trials_[long_start_count].time >= min_inner_duration; ++long_start_count) {
       long_interval.consider_start(steps_[long_start_count].start_gain +
                                        hazard * trials_[long_start_count].exposure.inner_before,
                                    long_start_count);
     }
-    if (index == 0 || trial.probability != trials_[index - 1].probability ||
-        trial.crossing_count != trials_[index - 1].crossing_count) {
-      event_gain =
-          approximate_log(compute_event_probability(trial, probability) / trial.probability);
-    }
-    gain_sum += event_gain;
+    gain_sum += classes_[step.class_index].value;
     const auto consider_end = [&](const OpenInterval& open, double exposure, bool is_long) {
-      if (const double gain = open.gain + gain_sum - hazard * exposure; gain > result.gain) {
-        result.gain = step.gain = gain;
+      if (const double gain = open.gain + gain_sum - hazard * exposure; gain > best_gain) {
+        best_gain = step.gain = gain;
         step.first_index = static_cast<std::uint32_t>(open.first_index);
         step.has_end = true;
         step.is_long = is_long;
@@ -93,6 +114,7 @@ IntervalSearch::Result IntervalSearch::find_intervals(double probability, Picose
       consider_end(long_interval, trial.exposure.inner_through, /*is_long=*/true);
     }
   }
+  result.gain = best_gain;
   double event_count = 0.0;
   for (std::size_t index = result.gain > 0 ? trials_.size() : 0; index-- != 0;) {
     const Step& step = steps_[index];
@@ -123,17 +145,20 @@ IntervalSearch::Result IntervalSearch::find_intervals(double probability, Picose
 }
 
 // By expectation maximization, for the intervals of `result`.
-double IntervalSearch::estimate_probability(const Result& result) const {
+double IntervalSearch::estimate_probability(const Result& result) {
   double probability = result.probability;
   for (int iteration = 0; iteration < kRefinementCount; ++iteration) {
+    for (TrialClass& entry : classes_) {
+      entry.value =
+          entry.crossing_count * probability / compute_event_probability(entry, probability);
+    }
     double caused_count = 0.0;
     double packet_count = 0.0;
     for (const auto& [first, last] : result.ranges) {
       packet_count += count_packets(first, last, /*is_inner=*/false);
-      for (const Trial& trial : trials_.subspan(first, last - first + 1)) {
-        caused_count +=
-            trial.crossing_count * probability / compute_event_probability(trial, probability);
-        packet_count += trial.crossing_count;
+      for (const Step& step : std::span(steps_).subspan(first, last - first + 1)) {
+        caused_count += classes_[step.class_index].value;
+        packet_count += classes_[step.class_index].crossing_count;
       }
     }
     probability = std::min(caused_count / packet_count, kMaxProbability);

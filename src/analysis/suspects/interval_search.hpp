@@ -54,18 +54,27 @@ class IntervalSearch {
     // Of the interval that ends here, if one does.
     double gain;  // With the earlier ones.
     std::uint32_t first_index;
+    std::uint32_t class_index;  // Constant.
     bool has_end;
     bool is_long;
+  };
+
+  // The trials with one probability and crossing count share their logarithms and quotients.
+  struct TrialClass {
+    float probability;
+    int crossing_count;
+    double value;  // Scratch space of find_intervals and estimate_probability.
   };
 
   [[nodiscard]] Result find_intervals(double probability, Picoseconds flight_time = kNever);
   [[nodiscard]] double count_packets(std::size_t first, std::size_t last, bool is_inner) const;
   [[nodiscard]] bool is_outage(std::size_t first, std::size_t last, Picoseconds flight_time) const;
-  [[nodiscard]] double estimate_probability(const Result& result) const;
+  [[nodiscard]] double estimate_probability(const Result& result);
 
   std::span<const Trial> trials_;
   Prior prior_;
   std::vector<Step> steps_;
+  std::vector<TrialClass> classes_;
 };
 
 }  // namespace spray::suspects

@@ -25,7 +25,7 @@ constexpr std::size_t kMinBlurredEventCount = 16;
 // Of the packets that a queue explains, the share of further ones that its bound misses.
 constexpr double kBoundErrorRate = 1e-3;
 constexpr std::size_t kCachedGainsPerEvent = 32;
-constexpr std::size_t kMaxCachedGainCount = 1 << 19;
+constexpr std::size_t kMaxCachedGainCount = 1 << 21;
 
 // The events of a run that are expected without any cause in the model.
 double get_unexplained_count(Signal signal) {
@@ -73,7 +73,7 @@ bool is_possible(const ObservationTable& table, const Population& population) {
 
 Likelihood::Likelihood(const ObservationTable& table, std::uint32_t thread_count)
     : table_(table),
-      thread_count_(thread_count),
+      threads_(std::make_shared<ThreadBudget>(thread_count)),
       states_(table.get_events().size()),
       gains_(std::make_shared<std::vector<CachedGain>>(
           std::bit_ceil(std::min(kCachedGainsPerEvent * states_.size(), kMaxCachedGainCount)))) {
@@ -95,7 +95,7 @@ Likelihood::Likelihood(const ObservationTable& table, std::uint32_t thread_count
 }
 
 bool Likelihood::uses_threads(std::size_t event_count) const {
-  return thread_count_ > 1 && event_count >= kMinParallelEventCount;
+  return threads_->get_idle_count() != 0 && event_count >= kMinParallelEventCount;
 }
 
 void Likelihood::run_tasks(std::size_t count, std::size_t event_count,
@@ -110,9 +110,8 @@ void Likelihood::run_tasks(std::size_t count, std::size_t event_count,
     run_share(*this);
     return;
   }
-  run_in_parallel(std::min<std::size_t>(count, thread_count_), thread_count_, [&](std::size_t) {
+  threads_->run_on_idle_threads(count, [&] {
     Likelihood copy = *this;
-    copy.thread_count_ = 1;
     run_share(copy);
   });
 }
@@ -132,7 +131,7 @@ Likelihood::Restorer::~Restorer() {
 }
 
 void Likelihood::set_survival(EventId id, double survival) {
-  const double background = background_[table_.get_events()[id].signal];
+  const double background = background_[table_.get_signal(id)];
   const auto probability =
       static_cast<float>(std::min(kMaxProbability, 1 - survival + background * survival));
   states_[id] = {survival, probability,
@@ -187,8 +186,8 @@ Likelihood::Fit Likelihood::fit_population(const Population& population,
       const Event& event = table_.get_events()[events[index].id];
       Exposure exposure = table_.get_exposure(events[index], is_one_way);
       exposure.inner_before = inner_before = std::max(inner_before, exposure.inner_before);
-      trials.push_back({event.time, probabilities[index], exposure, events[index].id,
-                        components.count_crossings(site, event.route)});
+      trials.push_back({table_.get_time(events[index].id), probabilities[index], exposure,
+                        events[index].id, components.count_crossings(site, event.route)});
     }
   }
   const bool is_switch = !components.is_link(site) && !is_host;
@@ -230,7 +229,7 @@ Likelihood::Fit Likelihood::fit_population(const Population& population,
 Likelihood::Fit Likelihood::fit_signal(ComponentId component,
                                        std::span<const ComponentEvent> events,
                                        bool extends_fault) const {
-  const Signal signal = table_.get_events()[events.front().id].signal;
+  const Signal signal = table_.get_signal(events.front().id);
   std::vector<float> probabilities;
   probabilities.reserve(events.size());
   std::array<double, kBothSides + 1> max_gains{};  // By the sides of a population.
@@ -285,21 +284,10 @@ std::uint64_t Likelihood::hash_event(EventId id) const {
                   std::bit_cast<std::uint32_t>(states_[id].probability));
 }
 
-void Likelihood::visit_signals(std::span<const ComponentEvent> events, auto visit) const {
-  const auto get_signal = [&](const ComponentEvent& event) {
-    return table_.get_events()[event.id].signal;
-  };
-  for (auto begin = events.begin(); begin != events.end();) {
-    const auto end =
-        std::ranges::upper_bound(begin, events.end(), get_signal(*begin), {}, get_signal);
-    visit(std::span(std::exchange(begin, end), end));
-  }
-}
-
 double Likelihood::compute_gain(ComponentId component, std::span<const ComponentEvent> events,
                                 bool extends_fault) const {
   double gain = 0.0;
-  visit_signals(events, [&](std::span<const ComponentEvent> signal_events) {
+  table_.visit_signals(events, [&](std::span<const ComponentEvent> signal_events) {
     std::uint64_t key = hash_values(component, extends_fault);
     for (const ComponentEvent& event : signal_events) {
       key += hash_event(event.id);
@@ -321,7 +309,7 @@ Likelihood::Fit Likelihood::fit_component(ComponentId component,
                                           std::span<const ComponentEvent> events,
                                           bool extends_fault) const {
   Fit result;
-  visit_signals(events, [&](std::span<const ComponentEvent> signal_events) {
+  table_.visit_signals(events, [&](std::span<const ComponentEvent> signal_events) {
     Fit fit = fit_signal(component, signal_events, extends_fault);
     result.gain += fit.gain;
     std::ranges::move(fit.hypotheses, std::back_inserter(result.hypotheses));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "analysis/suspects/interval_search.hpp"
+#include "base/parallel.hpp"
 
 // The model. Each hypothesis gives every packet of its population its signal with one probability,
 // in some intervals, independently of the others. Scores are logarithms of likelihood ratios.
@@ -39,11 +40,14 @@ class Likelihood {
   // `table` must outlive it. It starts without hypotheses.
   Likelihood(const ObservationTable& table, std::uint32_t thread_count);
 
-  // Calls `run_task(index, likelihood)` for each index below `count`, on several threads if
+  // Calls `run_task(index, likelihood)` for each index below `count`, on the idle threads too if
   // `event_count` repays them. A task gets this likelihood or a copy, and must leave it as it was.
+  // It can call run_tasks itself.
   void run_tasks(std::size_t count, std::size_t event_count,
                  const std::function<void(std::size_t, Likelihood&)>& run_task);
   [[nodiscard]] bool uses_threads(std::size_t event_count) const;
+  // Shared by the copies.
+  [[nodiscard]] ThreadBudget& get_threads() const { return *threads_; }
 
   // Restores the survivals of some events at the end of its scope.
   class Restorer {
@@ -105,11 +109,9 @@ class Likelihood {
                                    std::span<const float> probabilities, bool extends_fault) const;
   [[nodiscard]] Fit fit_signal(ComponentId component, std::span<const ComponentEvent> events,
                                bool extends_fault) const;
-  // Calls `visit` with the events of each signal.
-  void visit_signals(std::span<const ComponentEvent> events, auto visit) const;
 
   const ObservationTable& table_;
-  std::uint32_t thread_count_;
+  std::shared_ptr<ThreadBudget> threads_;
   BySignal<double> background_{};   // The probability of a signal that has no cause in the model.
   std::vector<EventState> states_;  // By event.
   // Direct-mapped, and shared by the copies. The key is a hash of all the fit's inputs, so no

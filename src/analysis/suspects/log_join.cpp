@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <bit>
-#include <tuple>
+#include <utility>
 
 #include "base/flat_array.hpp"
 #include "base/hash.hpp"
 #include "base/linear_probing.hpp"
+#include "base/parallel.hpp"
 #include "sim/fabric/hardware_delays.hpp"
 
 namespace spray::suspects {
@@ -19,18 +20,19 @@ constexpr std::size_t kMaxEventCount = 2048;
 constexpr double kWaitMargin = 1.02;
 constexpr double kMinLoggedHeaderCount = 8.0;
 
+// Fewer logged stripes do not repay threads.
+constexpr std::size_t kMinParallelStripeCount = 2048;
+constexpr std::array kLogs{&LeafEvidence::data_log, &LeafEvidence::control_log};
+
 struct Arrival {
   Picoseconds time = kNever;
   std::uint8_t marks = 0;
   std::uint8_t copy_count = 0;
 };
 
-// The logged stripes in time order, with the arrivals of their members.
-struct MatchedStripes {
-  std::vector<const Departure*> departures;
-  std::vector<std::uint32_t> first_arrival_indexes;
-  std::vector<Arrival> arrivals;
-};
+Route get_route(const Departure& departure) {
+  return {departure.source, departure.destination, departure.spine};
+}
 
 std::uint32_t get_member_index(PlaneMask planes, std::uint32_t plane) {
   return static_cast<std::uint32_t>(std::popcount(planes & ((PlaneMask{1} << plane) - 1)));
@@ -50,102 +52,102 @@ double compute_period(const Evidence& evidence, PacketLog LeafEvidence::*log) {
          static_cast<double>(std::max<std::uint64_t>(find_common_threshold(evidence, log), 1));
 }
 
-// In a hash table of indexes into `departures`, the slot of `key`, or the empty one that it would
-// take.
-std::size_t find_slot(std::span<const std::uint32_t> slots,
-                      std::span<const Departure* const> departures, std::uint64_t key) {
-  return probe_slots(static_cast<std::uint32_t>(mix_bits(key)), slots.size(),
-                     [&](std::size_t slot) {
-                       return slots[slot] == kNoIndex || departures[slots[slot]]->key == key;
-                     });
-}
-
-std::vector<std::uint32_t> index_keys(std::span<const Departure* const> departures) {
-  std::vector<std::uint32_t> slots(3 * departures.size() + 1, kNoIndex);
-  for (std::uint32_t index = 0; index < departures.size(); ++index) {
-    slots[find_slot(slots, departures, departures[index]->key)] = index;
-  }
-  return slots;
-}
-
-MatchedStripes match_receipts(const Evidence& evidence) {
-  constexpr std::array kLogs{&LeafEvidence::data_log, &LeafEvidence::control_log};
-  MatchedStripes stripes;
-  for (const auto log : kLogs) {
-    const std::uint64_t threshold = find_common_threshold(evidence, log);
-    for (const auto& [leaf, leaf_evidence] : evidence) {
-      for (const Departure& departure : (leaf_evidence.*log).departures) {
-        if (PacketLog::get_hash(departure.key) < threshold) {
-          stripes.departures.push_back(&departure);
+// The logged stripes in time order, with a hash index by key.
+class DepartureTable {
+ public:
+  explicit DepartureTable(const Evidence& evidence) {
+    struct SortEntry {
+      Picoseconds time;
+      const Departure* departure;
+    };
+    std::vector<SortEntry> entries;
+    for (const auto log : kLogs) {
+      const std::uint64_t threshold = find_common_threshold(evidence, log);
+      for (const auto& [leaf, leaf_evidence] : evidence) {
+        for (const Departure& departure : (leaf_evidence.*log).departures) {
+          if (PacketLog::get_hash(departure.key) < threshold) {
+            entries.push_back({departure.time, &departure});
+          }
         }
       }
     }
-  }
-  std::ranges::sort(stripes.departures, {}, [](const Departure* departure) {
-    return std::tie(departure->time, departure->key);
-  });
-  // The receipts of a repeated header could be those of any of its departures.
-  const std::vector<std::uint32_t> all_slots = index_keys(stripes.departures);
-  std::vector<const Departure*> unique_departures;
-  std::vector<bool> are_repeated(stripes.departures.size());
-  for (std::size_t index = 0; index < stripes.departures.size(); ++index) {
-    if (const std::uint32_t other =
-            all_slots[find_slot(all_slots, stripes.departures, stripes.departures[index]->key)];
-        other != index) {
-      are_repeated[index] = are_repeated[other] = true;
+    // The receipts of a repeated header could be those of any of its departures.
+    slots_.resize(2 * entries.size() + 1);
+    for (const SortEntry& entry : entries) {
+      Slot& slot = slots_[find_slot(entry.departure->key)];
+      slot = {entry.departure->key, kNoIndex, slot.departure_count + 1};
     }
-  }
-  std::uint32_t arrival_count = 0;
-  for (std::size_t index = 0; index < stripes.departures.size(); ++index) {
-    if (!are_repeated[index]) {
-      unique_departures.push_back(stripes.departures[index]);
-      stripes.first_arrival_indexes.push_back(arrival_count);
-      arrival_count += static_cast<std::uint32_t>(std::popcount(stripes.departures[index]->planes));
+    std::ranges::sort(entries, [](const SortEntry& left, const SortEntry& right) {
+      return left.time != right.time ? left.time < right.time
+                                     : left.departure->key < right.departure->key;
+    });
+    departures_.reserve(entries.size());
+    for (const SortEntry& entry : entries) {
+      departures_.push_back(*entry.departure);
     }
+    std::uint32_t count = 0;
+    for (const Departure& departure : departures_) {
+      if (Slot& slot = slots_[find_slot(departure.key)]; slot.departure_count == 1) {
+        slot.index = count;
+        departures_[count++] = departure;
+      }
+    }
+    departures_.resize(count);
   }
-  stripes.departures = std::move(unique_departures);
-  const std::vector<std::uint32_t> slots = index_keys(stripes.departures);
-  stripes.arrivals.resize(arrival_count);
 
-  const auto add_receipt = [&](const Receipt& receipt) {
-    const std::uint32_t index = slots[find_slot(slots, stripes.departures, receipt.key)];
-    if (index == kNoIndex || (stripes.departures[index]->planes >> receipt.plane & 1) == 0) {
-      return;
-    }
-    Arrival& arrival =
-        stripes.arrivals[stripes.first_arrival_indexes[index] +
-                         get_member_index(stripes.departures[index]->planes, receipt.plane)];
-    arrival.copy_count = static_cast<std::uint8_t>(std::min(arrival.copy_count + 1, UINT8_MAX));
-    if (receipt.time < arrival.time) {
-      arrival.time = receipt.time;
-      arrival.marks = receipt.marks;
-    }
+  [[nodiscard]] std::span<const Departure> get_departures() const { return departures_; }
+  // Into get_departures, or kNoIndex.
+  [[nodiscard]] std::uint32_t find_index(std::uint64_t key) const {
+    return slots_[find_slot(key)].index;
+  }
+
+ private:
+  struct Slot {
+    std::uint64_t key = 0;
+    std::uint32_t index = kNoIndex;
+    std::uint32_t departure_count = 0;
   };
-  for (const auto log : kLogs) {
-    for (const auto& [leaf, leaf_evidence] : evidence) {
-      std::ranges::for_each((leaf_evidence.*log).receipts, add_receipt);
-    }
-  }
-  return stripes;
-}
 
+  // The slot of `key`, or the empty one that it would take.
+  [[nodiscard]] std::size_t find_slot(std::uint64_t key) const {
+    // The low bits of a key are a hash.
+    return probe_slots(static_cast<std::uint32_t>(key), slots_.size(), [&](std::size_t slot) {
+      return slots_[slot].key == key || slots_[slot].departure_count == 0;
+    });
+  }
+
+  std::vector<Departure> departures_;
+  std::vector<Slot> slots_;
+};
+
+// One plane's part of a JoinedLog.
+struct PlaneLog {
+  using SignalMask = std::uint8_t;
+  static_assert(kSignalCount <= 8 * sizeof(SignalMask));
+
+  static constexpr SignalMask make_mask(Signal signal) {
+    return static_cast<SignalMask>(1U << static_cast<unsigned>(signal));
+  }
+
+  std::vector<SignalMask> absent_signals;  // By stripe. See LoggedStripe::unaffected.
+  std::vector<Event> events;
+  BySignal<double> excused_counts{};
+};
+
+// Takes one plane at a time, and reuses its buffers.
 class PacketClassifier {
  public:
   PacketClassifier(const Scenario& scenario, const ComponentIndex& components,
-                   const Evidence& evidence)
+                   const Evidence& evidence, const DepartureTable& table)
       : scenario_(scenario),
         components_(components),
+        evidence_(evidence),
+        table_(table),
+        departures_(table.get_departures()),
+        periods_(compute_logging_periods(evidence)),
         hardware_(scenario.hardware, scenario.seed),
-        stripes_(match_receipts(evidence)),
         packet_time_(get_serialization_time(scenario.fabric.get_min_rate(),
                                             scenario.transport.mtu + kHeaderSize)) {
-    log_.periods = {compute_period(evidence, &LeafEvidence::data_log),
-                    compute_period(evidence, &LeafEvidence::control_log)};
-    log_.stripes.reserve(stripes_.departures.size());
-    for (const Departure* departure : stripes_.departures) {
-      log_.stripes.push_back(
-          {{departure->source, departure->destination, departure->spine}, departure->time});
-    }
     for (const auto& [leaf, leaf_evidence] : evidence) {
       end_time_ = std::min(end_time_, leaf_evidence.end_time);
     }
@@ -154,32 +156,31 @@ class PacketClassifier {
         static_cast<double>((latency.max - latency.min + get_entry_error(scenario)).count());
   }
 
-  JoinedLog classify_packets() && {
-    std::vector<std::uint32_t> indexes;
-    std::vector<PacketPassage> packets;
-    for (std::uint32_t plane = 0; plane < scenario_.fabric.plane_count; ++plane) {
-      indexes.clear();
-      packets.clear();
-      packets.reserve(static_cast<std::size_t>(std::ranges::count_if(
-          stripes_.departures,
-          [&](const Departure* departure) { return (departure->planes >> plane & 1) != 0; })));
-      link_delays_.assign(components_.get_site_count(), -1.0);
-      for (std::uint32_t index = 0; index < log_.stripes.size(); ++index) {
-        if ((stripes_.departures[index]->planes >> plane & 1) != 0) {
-          indexes.push_back(index);
-          packets.push_back(make_passage(index, plane));
-        }
-      }
-      compute_queue_bounds(scenario_, log_.periods, get_tolerance(), packets);
-      events_ = {};
-      for (std::size_t position = 0; position < packets.size(); ++position) {
-        classify_packet(indexes[position], plane, packets[position]);
-      }
-      for (const auto& events : events_) {
-        add_events(events, plane);
-      }
+  PlaneLog classify_packets(std::uint32_t plane) {
+    match_receipts(plane);
+    indexes_.resize(departures_.size());
+    std::size_t count = 0;
+    for (std::uint32_t index = 0; index < departures_.size(); ++index) {
+      indexes_[count] = index;
+      count += departures_[index].planes >> plane & 1;
     }
-    return std::move(log_);
+    indexes_.resize(count);
+    link_delays_.assign(components_.get_site_count(), -1.0);
+    packets_.clear();
+    packets_.reserve(count + count / 8);
+    for (const std::uint32_t index : indexes_) {
+      set_passage(index, plane, packets_.emplace_back());
+    }
+    compute_queue_bounds(scenario_, periods_, get_tolerance(), packets_);
+    events_ = {};
+    log_.absent_signals.resize(departures_.size());
+    for (std::size_t position = 0; position < count; ++position) {
+      classify_packet(indexes_[position], plane, packets_[position]);
+    }
+    for (const auto& events : events_) {
+      add_events(events);
+    }
+    return std::exchange(log_, {});
   }
 
  private:
@@ -188,15 +189,57 @@ class PacketClassifier {
     Event event;
   };
 
+  // The times for which a packet of one size occupies a link, by tier.
+  struct SerializationTimes {
+    std::uint32_t size = 0;
+    std::array<double, 3> times{};
+  };
+
   [[nodiscard]] static double get_serialization_time(LinkRate rate, std::uint32_t size) {
     return static_cast<double>(rate.compute_serialization_delay(size).count());
   }
 
   [[nodiscard]] double get_tolerance() const { return timing_error_ + packet_time_ / 2; }
 
-  [[nodiscard]] const Arrival& get_arrival(std::uint32_t index, std::uint32_t plane) const {
-    return stripes_.arrivals[stripes_.first_arrival_indexes[index] +
-                             get_member_index(stripes_.departures[index]->planes, plane)];
+  void match_receipts(std::uint32_t plane) {
+    arrivals_.assign(departures_.size(), {});
+    std::vector<const Receipt*> receipts;
+    for (const auto log : kLogs) {
+      for (const auto& [leaf, leaf_evidence] : evidence_) {
+        receipts.resize((leaf_evidence.*log).receipts.size());
+        std::size_t count = 0;
+        for (const Receipt& receipt : (leaf_evidence.*log).receipts) {
+          receipts[count] = &receipt;
+          count += receipt.plane == plane ? 1 : 0;
+        }
+        for (const Receipt* receipt : std::span(receipts).first(count)) {
+          add_receipt(*receipt);
+        }
+      }
+    }
+  }
+
+  void add_receipt(const Receipt& receipt) {
+    const std::uint32_t index = table_.find_index(receipt.key);
+    if (index == kNoIndex) {
+      return;
+    }
+    Arrival& arrival = arrivals_[index];
+    arrival.copy_count = static_cast<std::uint8_t>(std::min(arrival.copy_count + 1, UINT8_MAX));
+    if (receipt.time < arrival.time) {
+      arrival.time = receipt.time;
+      arrival.marks = receipt.marks;
+    }
+  }
+
+  // Most packets of a class have the size of the previous one.
+  const SerializationTimes& get_serialization_times(PacketClass packet_class, std::uint32_t size) {
+    SerializationTimes& entry = serialization_times_.at(static_cast<std::size_t>(packet_class));
+    if (std::exchange(entry.size, size) != size) {
+      std::ranges::transform(rates_, entry.times.begin(),
+                             [&](LinkRate rate) { return get_serialization_time(rate, size); });
+    }
+    return entry;
   }
 
   // The shortest that it can be, if the link is one of several.
@@ -219,14 +262,14 @@ class PacketClassifier {
     return static_cast<double>(delay.count());
   }
 
-  [[nodiscard]] PacketPassage make_passage(std::uint32_t index, std::uint32_t plane) {
-    const Departure& departure = *stripes_.departures[index];
-    const Arrival& arrival = get_arrival(index, plane);
-    PacketPassage packet{.links = components_.list_links(log_.stripes[index].route),
-                         .packet_class = static_cast<PacketClass>(departure.packet_class),
-                         .is_trimmed = (arrival.marks & transport::PacketMarks::kTrimmed) != 0 &&
-                                       departure.packet_class == 0,
-                         .is_expedited = departure.is_expedited != 0};
+  void set_passage(std::uint32_t index, std::uint32_t plane, PacketPassage& packet) {
+    const Departure& departure = departures_[index];
+    const Arrival& arrival = arrivals_[index];
+    packet.links = components_.list_links(get_route(departure));
+    packet.packet_class = static_cast<PacketClass>(departure.packet_class);
+    packet.is_trimmed =
+        (arrival.marks & transport::PacketMarks::kTrimmed) != 0 && departure.packet_class == 0;
+    packet.is_expedited = departure.is_expedited != 0;
     const bool is_full_size =
         packet.packet_class == PacketClass::kData && departure.planes >> plane != 1;
     const std::uint32_t size =
@@ -238,6 +281,7 @@ class PacketClassifier {
          departure.time_offsets.at(get_member_index(departure.planes, plane)) * offset_unit_)
             .count());
     const auto switch_latency = static_cast<double>(scenario_.fabric.switch_latency.count());
+    const SerializationTimes& serialization = get_serialization_times(packet.packet_class, size);
 #pragma GCC unroll 6
     for (std::size_t hop = 0; hop < packet.links.size(); ++hop) {
       if (const SiteId link = packet.links[hop]; link != ComponentIndex::kNoSite) {
@@ -245,49 +289,51 @@ class PacketClassifier {
         packet.entry_times[hop] = time;
         double& link_delay = link_delays_[link];
         link_delay = link_delay < 0 ? compute_link_delay(link, plane) : link_delay;
-        const LinkRate rate = rates_[static_cast<std::size_t>(ComponentIndex::get_tier(hop))];
-        time += (hop == 0 ? 0.0 : get_serialization_time(rate, size)) + link_delay;
+        const auto tier = static_cast<std::size_t>(ComponentIndex::get_tier(hop));
+        time += (hop == 0 ? 0.0 : serialization.times[tier]) + link_delay;
       }
     }
     if (arrival.time != kNever) {
       const Picoseconds arrival_time = arrival.time - scenario_.hardware.nic_latency.min;
       packet.excess_delay = std::max(static_cast<double>(arrival_time.count()) - time, 0.0);
     }
-    return packet;
   }
 
   void classify_packet(std::uint32_t index, std::uint32_t plane, const PacketPassage& packet) {
-    LoggedStripe& stripe = log_.stripes[index];
-    const Arrival& arrival = get_arrival(index, plane);
+    const Departure& stripe = departures_[index];
+    const Arrival& arrival = arrivals_[index];
     const bool is_data = packet.packet_class == PacketClass::kData;
     const bool is_corrupt = (arrival.marks & transport::PacketMarks::kCorruptPayload) != 0;
-    const auto congestion = static_cast<Congestion>(stripes_.departures[index]->congestion);
+    const auto congestion = static_cast<Congestion>(stripe.congestion);
     const Picoseconds passage_time{static_cast<std::int64_t>(
         packet.entry_times.back() + timing_error_ +
         (packet.excess_delay < 0 ? packet.max_wait : packet.excess_delay))};
     const auto add_event = [&](Signal signal, Picoseconds observation_time) {
       events_[signal].push_back(
           {index,
-           {stripe.route, static_cast<std::uint8_t>(plane), signal, is_data, is_corrupt,
+           {get_route(stripe), static_cast<std::uint8_t>(plane), signal, is_data, is_corrupt,
             /*is_doubtful=*/false, congestion, stripe.time, observation_time,
-            static_cast<float>(is_data ? log_.periods.data : log_.periods.control),
+            static_cast<float>(is_data ? periods_.data : periods_.control),
             static_cast<float>(packet.excess_delay / 1000), passage_time - stripe.time,
-            stripes_.departures[index]->core_code}});
+            stripe.core_code}});
     };
-    const PlaneMask bit = PlaneMask{1} << plane;
-    stripe.unaffected[Signal::kPortDown] |= bit;
-    stripe.unaffected[Signal::kPortSlow] |= is_data ? bit : 0;
-    for (const Signal signal :
-         {Signal::kReportedCorrupt, Signal::kReportedLost, Signal::kReportedLate}) {
-      stripe.unaffected[signal] |= is_data ? bit : 0;
+    const auto mark_absence = [&](Signal signal) {
+      log_.absent_signals[index] |= PlaneLog::make_mask(signal);
+    };
+    mark_absence(Signal::kPortDown);
+    if (is_data) {
+      for (const Signal signal : {Signal::kPortSlow, Signal::kReportedCorrupt,
+                                  Signal::kReportedLost, Signal::kReportedLate}) {
+        mark_absence(signal);
+      }
     }
     if (arrival.time == kNever) {
       const Picoseconds deadline = passage_time + scenario_.hardware.get_max_hop_delay() +
                                    scenario_.fabric.get_unloaded_round_trip();
       // A full queue of headers can be absent from a sparse log.
       const bool is_sparse =
-          log_.periods.data > 1 && kMinLoggedHeaderCount * kHeaderSize * log_.periods.data >
-                                       scenario_.fabric.control_buffer_size;
+          periods_.data > 1 && kMinLoggedHeaderCount * kHeaderSize * periods_.data >
+                                   scenario_.fabric.control_buffer_size;
       if (packet.may_overflow || (is_sparse && packet.packet_class != PacketClass::kControl &&
                                   congestion == Congestion::kOverflow)) {
         ++log_.excused_counts[Signal::kLost];
@@ -299,7 +345,7 @@ class PacketClassifier {
     if (is_corrupt) {
       add_event(Signal::kLost, arrival.time);
     } else {
-      stripe.unaffected[Signal::kLost] |= bit;
+      mark_absence(Signal::kLost);
     }
     if (packet.is_trimmed || packet.packet_class == PacketClass::kHeader) {
       return;
@@ -308,14 +354,14 @@ class PacketClassifier {
     if (packet.excess_delay > kWaitMargin * packet.max_wait + get_tolerance()) {
       add_event(late_signal, arrival.time);
     } else if (packet.excess_delay <= timing_error_ + packet_time_) {
-      stripe.unaffected[late_signal] |= bit;
+      mark_absence(late_signal);
     } else {
       ++log_.excused_counts[late_signal];
     }
   }
 
   // Takes the events of one signal in one plane.
-  void add_events(std::span<const StripeEvent> events, std::uint32_t plane) {
+  void add_events(std::span<const StripeEvent> events) {
     const std::size_t stride = events.size() / kMaxEventCount + 1;
     const auto is_dropped = [&](std::size_t index) { return mix_bits(index) % stride != 0; };
     for (auto [index, event] : events) {
@@ -324,17 +370,21 @@ class PacketClassifier {
         log_.events.push_back(event);
       }
     }
-    for (std::size_t index = 0; stride > 1 && index < log_.stripes.size(); ++index) {
+    for (std::size_t index = 0; stride > 1 && index < departures_.size(); ++index) {
       if (is_dropped(index)) {
-        log_.stripes[index].unaffected[events.front().event.signal] &= ~(PlaneMask{1} << plane);
+        log_.absent_signals[index] &=
+            static_cast<PlaneLog::SignalMask>(~PlaneLog::make_mask(events.front().event.signal));
       }
     }
   }
 
   const Scenario& scenario_;
   const ComponentIndex& components_;
+  const Evidence& evidence_;
+  const DepartureTable& table_;
+  std::span<const Departure> departures_;
+  LoggingPeriods periods_;
   fabric::HardwareDelays hardware_;
-  MatchedStripes stripes_;
   double packet_time_;
   std::array<LinkRate, 3> rates_{scenario_.fabric.link_rate,
                                  scenario_.fabric.get_rate(LinkTier::kUplink),
@@ -342,17 +392,65 @@ class PacketClassifier {
   Picoseconds offset_unit_ = get_offset_unit(scenario_);
   double timing_error_ = 0.0;  // The most that unknown delays other than queues add.
   Picoseconds end_time_ = kNever;
+  std::array<SerializationTimes, 3> serialization_times_;  // By PacketClass.
   // Of the current plane.
-  std::vector<double> link_delays_;  // By site; negative until it is needed.
+  std::vector<Arrival> arrivals_;       // By stripe.
+  std::vector<std::uint32_t> indexes_;  // Of the stripes with a member in it.
+  std::vector<PacketPassage> packets_;  // Those members.
+  std::vector<double> link_delays_;     // By site; negative until it is needed.
   BySignal<std::vector<StripeEvent>> events_;
-  JoinedLog log_;
+  PlaneLog log_;
 };
+
+std::vector<LoggedStripe> merge_stripes(std::span<const Departure> departures,
+                                        std::span<const PlaneLog> plane_logs) {
+  std::vector<LoggedStripe> stripes;
+  stripes.reserve(departures.size());
+  for (std::size_t index = 0; index < departures.size(); ++index) {
+    LoggedStripe stripe{get_route(departures[index]), departures[index].time};
+    visit_planes(departures[index].planes, [&](std::uint32_t plane) {
+      const PlaneMask signals = plane_logs[plane].absent_signals[index];
+      for (std::size_t signal = 0; signal < kSignalCount; ++signal) {
+        stripe.unaffected.at(signal) |= (signals & 1U << signal) != 0 ? PlaneMask{1} << plane : 0;
+      }
+    });
+    stripes.push_back(stripe);
+  }
+  return stripes;
+}
 
 }  // namespace
 
+LoggingPeriods compute_logging_periods(const Evidence& evidence) {
+  return {compute_period(evidence, &LeafEvidence::data_log),
+          compute_period(evidence, &LeafEvidence::control_log)};
+}
+
 JoinedLog join_logs(const Scenario& scenario, const ComponentIndex& components,
-                    const Evidence& evidence) {
-  return PacketClassifier(scenario, components, evidence).classify_packets();
+                    const Evidence& evidence, std::uint32_t thread_count) {
+  // Each thread takes about as much memory as the logs have.
+  constexpr std::uint32_t kMaxThreadCount = 4;
+  const DepartureTable table(evidence);
+  std::vector<PlaneLog> plane_logs(scenario.fabric.plane_count);
+  const std::uint32_t share_count =
+      table.get_departures().size() < kMinParallelStripeCount
+          ? 1
+          : std::min({thread_count, scenario.fabric.plane_count, kMaxThreadCount});
+  std::atomic<std::uint32_t> next_plane = 0;
+  run_in_parallel(share_count, share_count, [&](std::size_t /*share*/) {
+    PacketClassifier classifier(scenario, components, evidence, table);
+    for (std::uint32_t plane = next_plane++; plane < plane_logs.size(); plane = next_plane++) {
+      plane_logs[plane] = classifier.classify_packets(plane);
+    }
+  });
+  JoinedLog log{
+      compute_logging_periods(evidence), merge_stripes(table.get_departures(), plane_logs), {}};
+  for (const PlaneLog& plane_log : plane_logs) {
+    log.events.insert(log.events.end(), plane_log.events.begin(), plane_log.events.end());
+    std::ranges::transform(log.excused_counts, plane_log.excused_counts, log.excused_counts.begin(),
+                           std::plus{});
+  }
+  return log;
 }
 
 }  // namespace spray::suspects

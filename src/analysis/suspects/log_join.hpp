@@ -14,9 +14,12 @@ struct JoinedLog {
   BySignal<double> excused_counts{};  // Packets that would be events if no queue explained them.
 };
 
+LoggingPeriods compute_logging_periods(const Evidence& evidence);
+
 // Joins the senders' logs with the receivers', and compares each packet's fate with what the queues
-// on its route explain. Uses the nominal rate and the cables' lengths.
+// on its route explain. Uses the nominal rate and the cables' lengths. The result does not depend
+// on `thread_count`.
 JoinedLog join_logs(const Scenario& scenario, const ComponentIndex& components,
-                    const Evidence& evidence);
+                    const Evidence& evidence, std::uint32_t thread_count);
 
 }  // namespace spray::suspects

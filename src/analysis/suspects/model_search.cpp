@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 #include <ranges>
+#include <tuple>
 
 #include "analysis/suspects/link_subset.hpp"
 #include "base/hash.hpp"
@@ -60,7 +61,10 @@ bool covers_leaf_ports(const ComponentIndex& components, ComponentId parent,
 }  // namespace
 
 ModelSearch::ModelSearch(const ObservationTable& table, std::uint32_t thread_count)
-    : table_(table), likelihood_(table, thread_count), stopped_hosts_(table) {
+    : table_(table),
+      likelihood_(table, thread_count),
+      stopped_hosts_(table),
+      are_in_model_(table.get_components().get_id(table.get_components().get_site_count())) {
   std::vector<EventId> events(table.get_events().size());
   std::iota(events.begin(), events.end(), 0);
   bool has_changed = true;
@@ -78,11 +82,13 @@ void ModelSearch::add_model(Model model) {
     for (Hypothesis& hypothesis : hypotheses) {
       likelihood_.add_hypothesis(hypothesis);
       model_[component].push_back(std::move(hypothesis));
+      are_in_model_[component] = true;
     }
   }
 }
 
 double ModelSearch::remove_component(ComponentId component, Model& removed) {
+  are_in_model_[component] = false;
   double gain = -compute_cost(component);
   for (const Hypothesis& hypothesis : removed.insert(model_.extract(component)).position->second) {
     gain -= likelihood_.remove_hypothesis(hypothesis);
@@ -156,33 +162,45 @@ ModelSearch::Replacement ModelSearch::find_replacement(ComponentId component,
   if (kept_components_.contains(result.key)) {
     return result;
   }
-  const Explainer explainer{table_, likelihood, model_, component};
-  // A refit also joins the hypotheses that were added one by one.
-  if (Likelihood::Fit fit = explainer.fit_component(component, events); fit.gain > 0) {
-    gain = fit.gain - compute_cost(component);
-    hypotheses = std::move(fit.hypotheses);
-  }
   const auto is_other = [&](ComponentId other) { return other != component; };
   const bool is_whole = whole_components_.contains(component);
-  std::vector<Explanation> explanations =
-      is_whole || established_components_.contains(component)
-          ? std::vector<Explanation>(1)
-          : explainer.explain_at_each_depth(component, events, {is_other});
+  const ComponentIndex& components = table_.get_components();
+  std::vector<Explanation> explanations(1);
+  std::optional<Explanation> split;
+  Explanation released;
+  const std::array<std::function<void(const Explainer&)>, 3> tasks{
+      [&](const Explainer& explainer) {
+        if (!is_whole && !established_components_.contains(component)) {
+          explanations = explainer.explain_at_each_depth(component, events, {is_other});
+        }
+      },
+      [&](const Explainer& explainer) {
+        // A wide component can have the events of a link beside its own.
+        if (components.spans_planes(component) || !components.is_link_component(component)) {
+          const auto is_link = [&](ComponentId other) {
+            return is_other(other) && components.is_link_component(other);
+          };
+          split = explainer.explain_events(events, {is_link, component});
+        }
+      },
+      [&](const Explainer& explainer) {
+        // A refit also joins the hypotheses that were added one by one.
+        if (Likelihood::Fit fit = explainer.fit_component(component, events); fit.gain > 0) {
+          gain = fit.gain - compute_cost(component);
+          hypotheses = std::move(fit.hypotheses);
+        }
+        released = release_minor_intervals(explainer, hypotheses);
+      }};
+  likelihood.run_tasks(tasks.size(), events.size(), [&](std::size_t index, Likelihood& own) {
+    tasks.at(index)(make_explainer(own, component));
+  });
   result.is_established = std::ranges::all_of(explanations, [&](const Explanation& explanation) {
     return explanation.gain + kEstablishedMargin < gain;
   });
-  // A wide component can have the events of a link beside its own.
-  const ComponentIndex& components = table_.get_components();
-  if (components.spans_planes(component) || !components.is_link_component(component)) {
-    const auto is_link = [&](ComponentId other) {
-      return is_other(other) && components.is_link_component(other);
-    };
-    Explanation split = explainer.explain_events(events, {is_link, component});
-    if (!is_whole || split.model.contains(component)) {
-      explanations.push_back(std::move(split));
-    }
+  if (split && (!is_whole || split->model.contains(component))) {
+    explanations.push_back(std::move(*split));
   }
-  explanations.push_back(release_minor_intervals(explainer, hypotheses));
+  explanations.push_back(std::move(released));
   Explanation& best = *std::ranges::max_element(explanations, {}, &Explanation::gain);
   if (best.gain > gain + kMinImprovement) {
     result.model = std::move(best.model);
@@ -274,25 +292,25 @@ void ModelSearch::assign_stopped_hosts() {
 bool ModelSearch::extend_known_links(ComponentId component) {
   const ComponentIndex& components = table_.get_components();
   const std::vector<EventId> events = list_events(model_.at(component));
-  std::map<ComponentId, std::vector<EventId>> link_events;
-  std::size_t covered_count = 0;
-  for (const EventId id : events) {
-    bool is_covered = false;
-    const Event& event = table_.get_events()[id];
-    components.visit_components(
-        event.route, event.plane, [&](ComponentId other, SideMask /*sides*/) {
-          const SiteId site = components.get_site(other);
-          if (other != component && (components.is_link(site) || components.is_host(site)) &&
-              model_.contains(other)) {
-            link_events[other].push_back(id);
-            is_covered = true;
-          }
-        });
-    covered_count += is_covered ? 1 : 0;
-  }
+  const auto is_known_link = [&](const RouteComponent& entry) {
+    const ComponentId other = table_.get_slot_component(entry.slot);
+    return are_in_model_[other] && other != component &&
+           (components.is_link_component(other) || components.is_host(components.get_site(other)));
+  };
+  const auto covered_count = std::ranges::count_if(events, [&](EventId id) {
+    return std::ranges::any_of(table_.get_route_components(id), is_known_link);
+  });
   if (whole_components_.contains(component) ||
       static_cast<double>(covered_count) < kMinCoveredShare * static_cast<double>(events.size())) {
     return false;
+  }
+  std::map<ComponentId, std::vector<EventId>> link_events;
+  for (const EventId id : events) {
+    for (const RouteComponent& entry : table_.get_route_components(id)) {
+      if (is_known_link(entry)) {
+        link_events[table_.get_slot_component(entry.slot)].push_back(id);
+      }
+    }
   }
   Model removed;
   double gain = -remove_component(component, removed);
@@ -327,18 +345,47 @@ bool ModelSearch::merge_components() {
       children[parent].push_back(component);
     }
   }
-  bool has_changed = false;
-  for (auto& [parent, components] : children) {
-    std::erase_if(components, [&](ComponentId component) { return !model_.contains(component); });
+  const auto list_merged_components = [&](ComponentId parent) {
+    std::vector<ComponentId> components = children.at(parent);
+    std::erase_if(components, [&](ComponentId component) { return !are_in_model_[component]; });
     add_peer_links(parent, components);
-    if (model_.contains(parent)) {
+    if (are_in_model_[parent]) {
       components.push_back(parent);
     }
-    if (components.size() > 1) {
+    return components;
+  };
+  const auto keys = std::views::keys(children);
+  const std::vector parents(keys.begin(), keys.end());
+  // Few merges succeed, so most of the gains that this caches stay valid. The widest go first.
+  if (const std::size_t event_count = table_.get_events().size();
+      likelihood_.uses_threads(event_count)) {
+    likelihood_.run_tasks(parents.size(), event_count, [&](std::size_t index, Likelihood& own) {
+      const ComponentId parent = parents[parents.size() - 1 - index];
+      if (const std::vector components = list_merged_components(parent); components.size() > 1) {
+        prefetch_merge_gain(parent, components, own);
+      }
+    });
+  }
+  bool has_changed = false;
+  for (const ComponentId parent : parents) {
+    if (const std::vector components = list_merged_components(parent); components.size() > 1) {
       has_changed |= merge_children(parent, components);
     }
   }
   return has_changed;
+}
+
+void ModelSearch::prefetch_merge_gain(ComponentId parent, std::span<const ComponentId> children,
+                                      Likelihood& likelihood) const {
+  const std::vector<EventId> events = list_events(model_, children);
+  const Likelihood::Restorer restorer(likelihood, events);
+  for (const ComponentId child : children) {
+    for (const Hypothesis& hypothesis : model_.at(child)) {
+      likelihood.remove_hypothesis(hypothesis);
+    }
+  }
+  std::ignore = likelihood.compute_gain(parent, table_.select_events(parent, events),
+                                        /*extends_fault=*/false);
 }
 
 void ModelSearch::add_peer_links(ComponentId parent, std::vector<ComponentId>& children) const {
@@ -347,13 +394,19 @@ void ModelSearch::add_peer_links(ComponentId parent, std::vector<ComponentId>& c
       children.size() < kMinPortCount) {
     return;
   }
-  const auto is_on_parent = [&](EventId id) {
+  const std::uint32_t leaf = components.get_component(parent).leaf;
+  const PlaneMask planes = components.get_planes(parent);
+  const auto is_on_parent = [&, &topology = components.get_topology()](EventId id) {
     const Event& event = table_.get_events()[id];
-    return components.find_sides(parent, event.route, event.plane) != 0;
+    return (planes >> event.plane & 1) != 0 &&
+           (topology.get_location(event.route.source).leaf == leaf ||
+            topology.get_location(event.route.destination).leaf == leaf) &&
+           components.find_sides(parent, event.route, event.plane) != 0;
   };
-  for (const auto& [other, hypotheses] : model_) {
-    if (components.is_link(components.get_site(other)) &&
-        components.is_endpoint(components.get_site(other)) &&
+  const ComponentId first_nic_link = components.get_id(components.get_nic_site(0));
+  for (const auto& [other, hypotheses] :
+       std::ranges::subrange(model_.lower_bound(first_nic_link), model_.end())) {
+    if (components.is_link_component(other) && (components.get_planes(other) & planes) != 0 &&
         std::ranges::all_of(hypotheses.front().events, is_on_parent) &&
         !components.contains(parent, other)) {
       children.push_back(other);
@@ -362,16 +415,15 @@ void ModelSearch::add_peer_links(ComponentId parent, std::vector<ComponentId>& c
 }
 
 bool ModelSearch::merge_children(ComponentId parent, std::span<const ComponentId> children) {
+  const std::vector<EventId> events = list_events(model_, children);
   Model removed;
   double old_gain = 0.0;
-  std::vector<Hypothesis> hypotheses;
   for (const ComponentId child : children) {
     old_gain += remove_component(child, removed);
-    hypotheses.insert(hypotheses.end(), removed[child].begin(), removed[child].end());
   }
-  const std::vector<EventId> events = list_events(hypotheses);
-  Likelihood::Fit fit = get_explainer().fit_component(parent, events);
-  double gain = fit.gain - compute_cost(parent);
+  const std::vector<ComponentEvent> parent_events = table_.select_events(parent, events);
+  double gain = likelihood_.compute_gain(parent, parent_events, /*extends_fault=*/false) -
+                compute_cost(parent);
   const std::vector<ComponentId> concurrent_children = list_concurrent_components(removed);
   const bool has_all_ports =
       covers_leaf_ports(table_.get_components(), parent, concurrent_children);
@@ -386,7 +438,9 @@ bool ModelSearch::merge_children(ComponentId parent, std::span<const ComponentId
   const bool is_whole =
       has_all_ports || (gain > old_gain - kMaxMisfit * static_cast<double>(events.size()) &&
                         table_.get_components().is_covered(parent, concurrent_children));
-  add_model({{parent, std::move(fit.hypotheses)}});
+  add_model(
+      {{parent,
+        likelihood_.fit_component(parent, parent_events, /*extends_fault=*/false).hypotheses}});
   if (is_whole) {
     whole_components_.insert(parent);
     return true;

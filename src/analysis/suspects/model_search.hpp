@@ -26,6 +26,11 @@ class ModelSearch {
   [[nodiscard]] const StoppedHosts& get_stopped_hosts() const { return stopped_hosts_; }
   // Has the hypotheses of the model.
   [[nodiscard]] Likelihood& get_likelihood() { return likelihood_; }
+  // Beside the model. `likelihood` is that of get_likelihood, or a copy.
+  [[nodiscard]] Explainer make_explainer(
+      Likelihood& likelihood, std::optional<ComponentId> removed_component = std::nullopt) const {
+    return {table_, likelihood, are_in_model_, removed_component};
+  }
 
   // What the score loses if `rivals` explain the events of `components`, which are in the model.
   // Leaves the model as it was.
@@ -41,7 +46,7 @@ class ModelSearch {
     bool is_established = false;
   };
 
-  [[nodiscard]] Explainer get_explainer() { return {table_, likelihood_, model_}; }
+  [[nodiscard]] Explainer get_explainer() { return make_explainer(likelihood_); }
   [[nodiscard]] double compute_cost(ComponentId component) const {
     return compute_component_cost(table_.get_components(), component);
   }
@@ -71,12 +76,16 @@ class ModelSearch {
   // Adds to the `children` of a leaf the NIC links at the other ends of its routes, which can stand
   // for its own.
   void add_peer_links(ComponentId parent, std::vector<ComponentId>& children) const;
+  // Adds the gain of `parent` in place of `children` to the cache. Leaves `likelihood` as it was.
+  void prefetch_merge_gain(ComponentId parent, std::span<const ComponentId> children,
+                           Likelihood& likelihood) const;
   bool merge_children(ComponentId parent, std::span<const ComponentId> children);
 
   const ObservationTable& table_;
   Likelihood likelihood_;
   StoppedHosts stopped_hosts_;
   Model model_;
+  std::vector<bool> are_in_model_;          // By component.
   std::set<ComponentId> whole_components_;  // They have replaced all their parts, and stay.
   // No explanation without them has come close, so none is sought again.
   std::set<ComponentId> established_components_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <optional>
 #include <tuple>
 
 #include "analysis/suspects/reported_events.hpp"
@@ -17,60 +18,21 @@ std::size_t get_port_index(Signal signal) { return signal == Signal::kPortDown ?
 
 }  // namespace
 
-// Counts the unaffected packets of every population of one signal in a growing prefix of the
-// stripes.
-class ObservationTable::PacketCounter {
- public:
-  PacketCounter(const ObservationTable& table, Signal signal)
-      : table_(table),
-        signal_(signal),
-        counts_(table.components_.get_id(table.components_.get_site_count())) {}
-
-  void add_stripes(std::size_t end) {
-    const ComponentIndex& components = table_.components_;
-    for (; stripe_count_ < end; ++stripe_count_) {
-      const LoggedStripe& stripe = table_.log_.stripes[stripe_count_];
-      const PlaneMask planes = stripe.unaffected[signal_];
-      if (planes == 0) {
-        continue;
-      }
-      components.visit_sites(stripe.route, [&](SiteId site, SideMask sides) {
-        const int count = components.count_crossings(site, stripe.route);
-        counts_[components.get_id(site)][sides - 1] += count * std::popcount(planes);
-        visit_planes(planes, [&](std::uint32_t plane) {
-          counts_[components.get_id(site, plane)][sides - 1] += count;
-        });
-      });
-    }
-  }
-
-  [[nodiscard]] std::uint32_t get_count(ComponentId id, SideMask sides) const {
-    // A port's state shows in the packets that it sends.
-    sides = is_port_signal(signal_) ? kSourceSide : sides;
-    const auto [source_count, destination_count, both_count] = counts_[id];
-    return ((sides & kSourceSide) != 0 ? source_count : 0) +
-           ((sides & kDestinationSide) != 0 ? destination_count : 0) + both_count;
-  }
-
- private:
-  const ObservationTable& table_;
-  Signal signal_;
-  std::vector<std::array<std::uint32_t, kBothSides>> counts_;  // By component, then sides less 1.
-  std::size_t stripe_count_ = 0;
-};
-
 ObservationTable::ObservationTable(const Scenario& scenario, const Topology& topology,
                                    const Evidence& evidence, std::uint32_t thread_count)
     : scenario_(scenario),
       components_(scenario, topology),
-      counters_(scenario, components_, evidence),
-      log_(join_logs(scenario, components_, evidence)) {
+      counters_(scenario, components_, evidence) {
+  const bool has_reports = compute_logging_periods(evidence).data > 1;
+  std::vector<Event> reported_events;
+  const std::array<std::function<void()>, 3> tasks{
+      [&] { log_ = join_logs(scenario, components_, evidence, thread_count); },
+      [&] { reported_events = list_reported_events(components_, evidence, thread_count); },
+      [&] { duplicate_counts_ = suspects::count_duplicates(components_, evidence); }};
+  run_in_parallel(has_reports ? tasks.size() : 1, thread_count,
+                  [&](std::size_t index) { tasks.at(index)(); });
   add_port_events(evidence);
-  if (log_.periods.data > 1) {
-    std::ranges::copy(list_reported_events(components_, evidence, thread_count),
-                      std::back_inserter(log_.events));
-    duplicate_counts_ = suspects::count_duplicates(components_, evidence);
-  }
+  log_.events.insert(log_.events.end(), reported_events.begin(), reported_events.end());
   if (log_.events.empty()) {
     return;
   }
@@ -79,17 +41,119 @@ ObservationTable::ObservationTable(const Scenario& scenario, const Topology& top
                     event.route.spine, event.plane, event.is_data, event.observation_time,
                     event.count, event.core_code);
   });
-  set_windows();
-  std::uint32_t exposure_count = 0;
-  for (EventId id = 0; id < log_.events.size(); ++id) {
-    exposure_offsets_.push_back(exposure_count);
-    visit_components(id, [&](ComponentId component, ComponentEvent /*event*/) {
-      exposure_count += components_.is_link_component(component) ? 2 : 1;
-    });
+  for (const Event& event : log_.events) {
+    times_.push_back(event.time);
+    signals_.push_back(event.signal);
   }
-  exposures_.resize(exposure_count);
-  run_in_parallel(kSignalCount, log_.events.size() < kMinParallelEventCount ? 1 : thread_count,
-                  [&](std::size_t index) { set_exposures(static_cast<Signal>(index)); });
+  SlotEvents slot_events;
+  const std::array<std::function<void()>, 3> index_tasks{
+      [&] { slot_events = index_components(); }, [&] { set_windows(); },
+      [&] { stripe_index_ = StripeIndex(components_, log_.stripes); }};
+  run_in_parallel(
+      index_tasks.size(),
+      log_.stripes.size() + log_.events.size() < kMinParallelEventCount ? 1 : thread_count,
+      [&](std::size_t index) { index_tasks.at(index)(); });
+  set_all_exposures(slot_events, thread_count);
+}
+
+void ObservationTable::set_all_exposures(const SlotEvents& slot_events,
+                                         std::uint32_t thread_count) {
+  const std::vector<std::uint32_t>& offsets = slot_events.offsets;
+  // A task takes consecutive slots with about this many events and crossings.
+  constexpr std::size_t kTaskSize = 1 << 15;
+  std::vector<std::uint32_t> first_slots{0};
+  std::size_t size = 0;
+  for (std::uint32_t slot = 0; slot < slot_components_.size(); ++slot) {
+    size += offsets[slot + 1] - offsets[slot] +
+            stripe_index_.get_crossings(components_.get_site(slot_components_[slot])).size();
+    if (size >= kTaskSize || slot + 1 == slot_components_.size()) {
+      first_slots.push_back(slot + 1);
+      size = 0;
+    }
+  }
+  run_in_parallel(first_slots.size() - 1, thread_count, [&](std::size_t task) {
+    PacketCounter counter(components_, stripe_index_);
+    for (std::uint32_t slot = first_slots[task]; slot < first_slots[task + 1]; ++slot) {
+      visit_signals(std::span(slot_events.events).first(offsets[slot + 1]).subspan(offsets[slot]),
+                    [&](std::span<const ComponentEvent> signal_events) {
+                      set_exposures(slot_components_[slot], signal_events, counter);
+                    });
+    }
+  });
+  PacketCounter counter(components_, stripe_index_);
+  const ComponentId fabric = components_.get_id(ComponentIndex::kFabricSite);
+  for (EventId id = 0; id < signals_.size(); ++id) {
+    if (const Signal signal = signals_[id]; id == 0 || signal != signals_[id - 1]) {
+      counter.count_packets(fabric, signal);
+      total_exposures_[signal] = compute_scale({fabric, signal, kBothSides}, counter).total;
+    }
+  }
+}
+
+ObservationTable::SlotEvents ObservationTable::index_components() {
+  // By component: first its event count, then its slot.
+  std::vector<std::uint32_t> slots(components_.get_id(components_.get_site_count()));
+  route_offsets_.push_back(0);
+  for (const Event& event : log_.events) {
+    std::uint32_t offset = route_offsets_.back();
+    components_.visit_components(event.route, event.plane, [&](ComponentId id, SideMask) {
+      ++slots[id];
+      ++offset;
+    });
+    route_offsets_.push_back(offset);
+  }
+  const auto get_exposure_count = [&](ComponentId id) {
+    return components_.is_link_component(id) ? 2U : 1U;
+  };
+  struct Position {
+    std::uint32_t event_index;
+    std::uint32_t exposure_index;
+  };
+  std::vector<Position> positions;  // By slot, of its next event.
+  std::vector<std::uint32_t> offsets{0};
+  std::uint32_t exposure_count = 0;
+  for (ComponentId id = 0; id < slots.size(); ++id) {
+    if (slots[id] != 0) {
+      positions.push_back({offsets.back(), exposure_count});
+      offsets.push_back(offsets.back() + slots[id]);
+      exposure_count += slots[id] * get_exposure_count(id);
+      slots[id] = static_cast<std::uint32_t>(slot_components_.size());
+      slot_components_.push_back(id);
+    }
+  }
+  exposures_ = std::make_unique_for_overwrite<Exposure[]>(exposure_count);  // NOLINT(*-c-arrays)
+  route_components_.reserve(offsets.back());
+  std::vector<ComponentEvent> events(offsets.back());
+  for (EventId id = 0; id < log_.events.size(); ++id) {
+    components_.visit_components(
+        log_.events[id].route, log_.events[id].plane, [&](ComponentId component, SideMask sides) {
+          Position& position = positions[slots[component]];
+          route_components_.push_back(
+              {slots[component], position.exposure_index & (UINT32_MAX >> 2), sides & 3U});
+          events[position.event_index++] = route_components_.back().make_event(id);
+          position.exposure_index += get_exposure_count(component);
+        });
+  }
+  return {std::move(events), std::move(offsets)};
+}
+
+std::vector<ComponentEvent> ObservationTable::select_events(ComponentId component,
+                                                            std::span<const EventId> events) const {
+  std::vector<ComponentEvent> selection;
+  const auto entry = std::ranges::lower_bound(slot_components_, component);
+  if (entry == slot_components_.end() || *entry != component) {
+    return selection;
+  }
+  const auto slot = static_cast<std::uint32_t>(entry - slot_components_.begin());
+  selection.reserve(events.size());
+  for (const EventId id : events) {
+    const std::span<const RouteComponent> route = get_route_components(id);
+    if (const auto match = std::ranges::find(route, slot, &RouteComponent::slot);
+        match != route.end()) {
+      selection.push_back(match->make_event(id));
+    }
+  }
+  return selection;
 }
 
 void ObservationTable::add_port_events(const Evidence& evidence) {
@@ -168,30 +232,38 @@ void ObservationTable::set_windows() {
   }
   double crossing_count = 0.0;
   for (const LoggedStripe& stripe : log_.stripes) {
+    stripe_times_.push_back(stripe.time);
     crossing_count += components_.count_crossings(ComponentIndex::kFabricSite, stripe.route);
   }
   mean_crossing_count_ =
       std::max(crossing_count / (static_cast<double>(log_.stripes.size()) + 1), 1.0);
-  const auto count_before = [](const auto& entries, Picoseconds time) {
-    return static_cast<std::uint32_t>(
-        std::ranges::partition_point(entries,
-                                     [&](const auto& entry) { return entry.time < time; }) -
-        entries.begin());
-  };
-  for (const Event& event : log_.events) {
+  const Picoseconds flight_time = get_flight_time();
+  windows_.reserve(log_.events.size());
+  std::span<const Picoseconds> times;  // Of the events of the current signal.
+  for (EventId id = 0; id < log_.events.size(); ++id) {
+    const Event& event = log_.events[id];
+    if (id == 0 || event.signal != signals_[id - 1]) {
+      times =
+          std::span(times_).subspan(id, std::ranges::equal_range(signals_, event.signal).size());
+    }
+    const auto compute_rank = [&](Picoseconds time) {
+      return static_cast<float>(std::ranges::lower_bound(times, time) - times.begin()) /
+             static_cast<float>(times.size());
+    };
     // A loss is reported a while after its packet left, and a port's state lasts for a while.
     const Picoseconds begin = event.time - (is_reported_signal(event.signal) ? 2 : 0) * round_trip;
     const Picoseconds end =
         event.time + (is_port_signal(event.signal) ? round_trip : Picoseconds{1});
-    const auto events = std::ranges::equal_range(log_.events, event.signal, {}, &Event::signal);
-    const auto event_count = static_cast<float>(events.size());
-    windows_.push_back(
-        {count_before(log_.stripes, begin), count_before(log_.stripes, end),
-         count_before(log_.stripes, begin + std::min(event.duration, get_flight_time())),
-         count_before(log_.stripes, end - get_flight_time()),
-         static_cast<float>(count_before(events, begin)) / event_count,
-         static_cast<float>(count_before(events, end)) / event_count});
+    windows_.push_back({count_stripes_before(begin), count_stripes_before(end),
+                        count_stripes_before(begin + std::min(event.duration, flight_time)),
+                        count_stripes_before(end - flight_time), compute_rank(begin),
+                        compute_rank(end)});
   }
+}
+
+std::uint32_t ObservationTable::count_stripes_before(Picoseconds time) const {
+  return static_cast<std::uint32_t>(std::ranges::lower_bound(stripe_times_, time) -
+                                    stripe_times_.begin());
 }
 
 double ObservationTable::estimate_total(const Population& population) const {
@@ -213,7 +285,7 @@ double ObservationTable::estimate_total(const Population& population) const {
 ObservationTable::ExposureScale ObservationTable::compute_scale(
     const Population& population, const PacketCounter& counter) const {
   const auto [component, signal, sides] = population;
-  const double logged_count = counter.get_count(component, sides);
+  const double logged_count = counter.get_total_count(sides);
   if (!is_estimated(signal)) {
     return {logged_count};
   }
@@ -225,9 +297,8 @@ ObservationTable::ExposureScale ObservationTable::compute_scale(
   if (sides != kBothSides) {
     // Like estimate_total, a direction's share is that of all planes, which avoidance does not
     // change.
-    const ComponentId reference = components_.get_id(site);
-    total *= (counter.get_count(reference, sides) + site_prior_count / 2) /
-             (counter.get_count(reference, kBothSides) + site_prior_count);
+    total *= (counter.get_site_count(sides) + site_prior_count / 2) /
+             (counter.get_site_count(kBothSides) + site_prior_count);
     prior_count /= 2;
   }
   const double clock_share = is_port_signal(signal) ? 0.0 : kEventClockShare;
@@ -237,59 +308,39 @@ ObservationTable::ExposureScale ObservationTable::compute_scale(
           clock_share * total};
 }
 
-void ObservationTable::set_exposures(Signal signal) {
-  const auto events = std::ranges::equal_range(log_.events, signal, {}, &Event::signal);
-  if (events.empty()) {
-    return;
-  }
-  const auto first_id = static_cast<EventId>(events.begin() - log_.events.begin());
-  const auto end_id = static_cast<EventId>(events.end() - log_.events.begin());
-  const auto visit_exposures = [&](EventId id, auto visit) {
-    visit_components(id, [&](ComponentId component, ComponentEvent event) {
-      const bool is_host = components_.is_host(components_.get_site(component));
-      visit(component, is_host ? kDestinationSide : kBothSides, exposures_[event.exposure_index]);
-      if (components_.is_link_component(component)) {
-        visit(component, event.sides, exposures_[event.exposure_index + 1]);
+void ObservationTable::set_exposures(ComponentId component, std::span<const ComponentEvent> events,
+                                     PacketCounter& counter) {
+  const Signal signal = signals_[events.front().id];
+  counter.count_packets(component, signal);
+  std::array<std::optional<ExposureScale>, kBothSides + 1> scales;  // By sides.
+  const bool is_host = components_.is_host(components_.get_site(component));
+  const bool has_inner_counts = !is_estimated(signal);
+  for (const ComponentEvent event : events) {
+    const EventWindow& window = windows_[event.id];
+    const std::size_t begin = counter.find_position(window.begin);
+    const std::size_t end = counter.find_position(window.end);
+    const std::size_t inner_begin =
+        has_inner_counts ? counter.find_position(window.inner_begin) : 0;
+    const std::size_t inner_end = has_inner_counts ? counter.find_position(window.inner_end) : 0;
+    const auto compute_exposure = [&](SideMask sides) {
+      std::optional<ExposureScale>& scale = scales.at(sides);
+      if (!scale) {
+        scale = compute_scale({component, signal, sides}, counter);
       }
-    });
-  };
-  struct Query {
-    std::uint32_t stripe_count;
-    EventId id;
-    float Exposure::*field;
-  };
-  std::vector<Query> queries;
-  for (EventId id = first_id; id < end_id; ++id) {
-    queries.push_back({windows_[id].begin, id, &Exposure::before});
-    queries.push_back({windows_[id].end, id, &Exposure::through});
-    if (!is_estimated(signal)) {
-      queries.push_back({windows_[id].inner_begin, id, &Exposure::inner_before});
-      queries.push_back({windows_[id].inner_end, id, &Exposure::inner_through});
+      const auto get_count = [&](std::size_t position) {
+        return static_cast<float>(counter.get_prefix_count(sides, position));
+      };
+      return Exposure{
+          static_cast<float>(
+              scale->convert_count(get_count(begin), window.begin, window.begin_rank)),
+          static_cast<float>(scale->convert_count(get_count(end), window.end, window.end_rank)),
+          get_count(inner_begin), get_count(inner_end), static_cast<float>(scale->total)};
+    };
+    exposures_[event.exposure_index] = compute_exposure(is_host ? kDestinationSide : kBothSides);
+    if (components_.is_link_component(component)) {
+      exposures_[event.exposure_index + 1] = compute_exposure(event.sides);
     }
   }
-  std::ranges::sort(queries, {}, &Query::stripe_count);
-  PacketCounter counter(*this, signal);
-  for (const Query& query : queries) {
-    counter.add_stripes(query.stripe_count);
-    visit_exposures(query.id, [&](ComponentId component, SideMask sides, Exposure& exposure) {
-      exposure.*query.field = static_cast<float>(counter.get_count(component, sides));
-    });
-  }
-  counter.add_stripes(log_.stripes.size());
-  for (EventId id = first_id; id < end_id; ++id) {
-    visit_exposures(id, [&](ComponentId component, SideMask sides, Exposure& exposure) {
-      const ExposureScale scale = compute_scale({component, signal, sides}, counter);
-      const EventWindow& window = windows_[id];
-      exposure.before =
-          static_cast<float>(scale.convert_count(exposure.before, window.begin, window.begin_rank));
-      exposure.through =
-          static_cast<float>(scale.convert_count(exposure.through, window.end, window.end_rank));
-      exposure.total = static_cast<float>(scale.total);
-    });
-  }
-  total_exposures_[signal] =
-      compute_scale({components_.get_id(ComponentIndex::kFabricSite), signal, kBothSides}, counter)
-          .total;
 }
 
 std::vector<double> ObservationTable::sum_exposures(
@@ -302,22 +353,22 @@ std::vector<double> ObservationTable::sum_exposures(
     edges.emplace_back(windows_[last].end, windows_[last].end_rank, 1.0);
   }
   std::ranges::sort(edges);
-  std::vector<double> sums(components.size());
   double stripe_sum = 0.0;
   double rank_sum = 0.0;
-  PacketCounter counter(*this, signal);
   for (const auto& [stripe_count, rank, sign] : edges) {
-    counter.add_stripes(stripe_count);
     stripe_sum += sign * stripe_count;
     rank_sum += sign * rank;
-    for (std::size_t index = 0; index < sums.size(); ++index) {
-      sums[index] += sign * counter.get_count(components[index], kBothSides);
-    }
   }
-  counter.add_stripes(log_.stripes.size());
-  for (std::size_t index = 0; index < sums.size(); ++index) {
-    sums[index] = compute_scale({components[index], signal, kBothSides}, counter)
-                      .convert_count(sums[index], stripe_sum, rank_sum);
+  std::vector<double> sums;
+  PacketCounter counter(components_, stripe_index_);
+  for (const ComponentId component : components) {
+    counter.count_packets(component, signal);
+    double sum = 0.0;
+    for (const auto& [stripe_count, rank, sign] : edges) {
+      sum += sign * counter.get_prefix_count(kBothSides, counter.find_position(stripe_count));
+    }
+    sums.push_back(compute_scale({component, signal, kBothSides}, counter)
+                       .convert_count(sum, stripe_sum, rank_sum));
   }
   return sums;
 }
@@ -328,16 +379,13 @@ std::vector<Route> ObservationTable::list_unaffected_routes(const Population& po
   const SiteId site = components_.get_site(population.component);
   const PlaneMask planes = components_.get_planes(population.component);
   std::vector<Route> routes;
-  for (auto stripe = std::ranges::lower_bound(log_.stripes, begin, {}, &LoggedStripe::time);
-       stripe != log_.stripes.end() && stripe->time <= end; ++stripe) {
-    components_.visit_sites(stripe->route, [&](SiteId other, SideMask /*sides*/) {
-      if (other == site) {
-        routes.insert(routes.end(),
-                      components_.count_crossings(site, stripe->route) *
-                          std::popcount(stripe->unaffected[population.signal] & planes),
-                      stripe->route);
-      }
-    });
+  for (const StripeIndex::Crossing crossing : stripe_index_.get_crossings(site)) {
+    const LoggedStripe& stripe = log_.stripes[crossing.stripe_index];
+    if (stripe.time >= begin && stripe.time <= end) {
+      routes.insert(routes.end(),
+                    crossing.count * std::popcount(stripe.unaffected[population.signal] & planes),
+                    stripe.route);
+    }
   }
   return routes;
 }
@@ -354,14 +402,11 @@ double ObservationTable::estimate_nominal_count(const Population& population, Ev
   // Traffic can stop because of the fault, so this takes the busiest of the last few windows.
   constexpr int kWindowCount = 3;
   const Picoseconds window = 2 * scenario_.fabric.get_unloaded_round_trip();
-  const auto count_stripes = [&](int window_count) {
-    return std::ranges::lower_bound(log_.stripes, log_.events[id].time - window_count * window, {},
-                                    &LoggedStripe::time) -
-           log_.stripes.begin();
-  };
-  std::ptrdiff_t stripe_count = 1;
-  for (int index = 0; index < kWindowCount; ++index) {
-    stripe_count = std::max(stripe_count, count_stripes(index) - count_stripes(index + 1));
+  std::uint32_t stripe_count = 1;
+  std::uint32_t end = count_stripes_before(times_[id]);
+  for (int index = 1; index <= kWindowCount; ++index) {
+    const std::uint32_t begin = count_stripes_before(times_[id] - index * window);
+    stripe_count = std::max(stripe_count, std::exchange(end, begin) - begin);
   }
   return estimate_total(population) / (population.sides == kBothSides ? 1 : 2) *
          static_cast<double>(stripe_count) /
@@ -369,16 +414,14 @@ double ObservationTable::estimate_nominal_count(const Population& population, Ev
 }
 
 double ObservationTable::estimate_count_before(ComponentId id, Picoseconds time) const {
-  const auto stripe_count =
-      std::ranges::lower_bound(log_.stripes, time, {}, &LoggedStripe::time) - log_.stripes.begin();
+  const std::uint32_t stripe_count = count_stripes_before(time);
   return estimate_total({id, Signal::kReportedLost, kBothSides}) *
          static_cast<double>(stripe_count) /
          std::max(static_cast<double>(log_.stripes.size()), 1.0);
 }
 
 double ObservationTable::count_duplicates(ComponentId id) const {
-  const auto entry = duplicate_counts_.find(id);
-  return entry == duplicate_counts_.end() ? 0.0 : entry->second;
+  return duplicate_counts_.empty() ? 0.0 : duplicate_counts_[id];
 }
 
 }  // namespace spray::suspects

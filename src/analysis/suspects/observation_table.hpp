@@ -1,12 +1,16 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "analysis/suspects/link_counters.hpp"
 #include "analysis/suspects/log_join.hpp"
+#include "analysis/suspects/packet_counter.hpp"
 
 namespace spray::suspects {
 
@@ -41,6 +45,15 @@ struct ComponentEvent {
   std::uint32_t sides : 2;
 };
 
+// A component on the route of an event.
+struct RouteComponent {
+  std::uint32_t slot;  // Its index among the components that have events.
+  std::uint32_t exposure_index : 30;
+  std::uint32_t sides : 2;
+
+  [[nodiscard]] ComponentEvent make_event(EventId id) const { return {id, exposure_index, sides}; }
+};
+
 // All that the model is fitted to: the events, and the packets that had none. Thread-safe.
 class ObservationTable {
  public:
@@ -64,14 +77,29 @@ class ObservationTable {
   [[nodiscard]] bool is_estimated(Signal signal) const {
     return is_reported_signal(signal) || (is_port_signal(signal) && log_.periods.data > 1);
   }
-  // Calls `visit(component, event)` for each component on the route of event `id`.
-  void visit_components(EventId id, auto visit) const {
-    std::uint32_t index = exposure_offsets_[id];
-    components_.visit_components(
-        log_.events[id].route, log_.events[id].plane, [&](ComponentId component, SideMask sides) {
-          visit(component, ComponentEvent{id, index & (UINT32_MAX >> 2), sides & 3U});
-          index += components_.is_link_component(component) ? 2 : 1;
-        });
+  // Copies of two fields of each event, which the fits read at random.
+  [[nodiscard]] Picoseconds get_time(EventId id) const { return times_[id]; }
+  [[nodiscard]] Signal get_signal(EventId id) const { return signals_[id]; }
+  // In the order of ComponentIndex::visit_components.
+  [[nodiscard]] std::span<const RouteComponent> get_route_components(EventId id) const {
+    return {route_components_.data() + route_offsets_[id],
+            route_components_.data() + route_offsets_[id + 1]};
+  }
+  [[nodiscard]] std::size_t get_slot_count() const { return slot_components_.size(); }
+  [[nodiscard]] ComponentId get_slot_component(std::uint32_t slot) const {
+    return slot_components_[slot];
+  }
+  // Those of `events` that are on the routes of `component`.
+  [[nodiscard]] std::vector<ComponentEvent> select_events(ComponentId component,
+                                                          std::span<const EventId> events) const;
+  // Calls `visit` with the part of the ascending `events` that has each signal.
+  void visit_signals(std::span<const ComponentEvent> events, auto visit) const {
+    const auto get_event_signal = [&](const ComponentEvent& event) { return signals_[event.id]; };
+    for (auto begin = events.begin(); begin != events.end();) {
+      const auto end = std::ranges::upper_bound(begin, events.end(), get_event_signal(*begin), {},
+                                                get_event_signal);
+      visit(std::span(std::exchange(begin, end), end));
+    }
   }
   // With `is_one_way`, which requires a link, of the packets in the event's direction.
   [[nodiscard]] const Exposure& get_exposure(ComponentEvent event, bool is_one_way) const {
@@ -112,6 +140,10 @@ class ObservationTable {
     float begin_rank;  // Of the events of its signal.
     float end_rank;
   };
+  struct SlotEvents {
+    std::vector<ComponentEvent> events;  // By slot, then id.
+    std::vector<std::uint32_t> offsets;  // By slot, into `events`.
+  };
   // Converts a count of logged packets to an exposure.
   struct ExposureScale {
     double total;
@@ -123,14 +155,18 @@ class ObservationTable {
       return count_weight * count + stripe_weight * stripe_count + rank_weight * rank;
     }
   };
-  class PacketCounter;
 
   void add_port_events(const Evidence& evidence);
   // `down_ports` has the planes with a kPortDown event, by NIC.
   void count_down_ports(const std::unordered_map<NicId, PlaneMask>& down_ports);
   void set_windows();
-  void set_exposures(Signal signal);
-  // `counter` has passed all stripes.
+  [[nodiscard]] std::uint32_t count_stripes_before(Picoseconds time) const;
+  SlotEvents index_components();
+  void set_all_exposures(const SlotEvents& slot_events, std::uint32_t thread_count);
+  // `events` are all of `component` with one signal.
+  void set_exposures(ComponentId component, std::span<const ComponentEvent> events,
+                     PacketCounter& counter);
+  // `counter` has counted the population's component and signal.
   [[nodiscard]] ExposureScale compute_scale(const Population& population,
                                             const PacketCounter& counter) const;
   [[nodiscard]] double estimate_total(const Population& population) const;
@@ -144,16 +180,22 @@ class ObservationTable {
   // had one more in each window that has traffic, spread as those of the whole fabric.
   double prior_stripe_count_ = 1.0;
   double mean_crossing_count_ = 1.0;  // Of the fabric, by a logged stripe.
-  // By event, then by component on its route. A link has a second one for the event's direction.
-  std::vector<Exposure> exposures_;
-  std::vector<std::uint32_t> exposure_offsets_;  // By event.
+  StripeIndex stripe_index_;
+  std::vector<Picoseconds> stripe_times_;         // A compact copy, for binary searches.
+  std::vector<Picoseconds> times_;                // By event.
+  std::vector<Signal> signals_;                   // By event.
+  std::vector<RouteComponent> route_components_;  // Of all events.
+  std::vector<std::uint32_t> route_offsets_;      // By event, into `route_components_`.
+  std::vector<ComponentId> slot_components_;      // Ascending.
+  // By slot, then by event. A link has a second one for the event's direction.
+  std::unique_ptr<Exposure[]> exposures_;  // NOLINT(*-c-arrays)
   BySignal<double> total_exposures_{};
   // By component, for the signal kPortDown and then kPortSlow: the traffic of the ports that had
   // it.
   std::array<std::unordered_map<ComponentId, double>, 2> signalling_traffic_;
   // By component: its ports with a kPortDown event, less the others of its NICs that are in use.
   std::unordered_map<ComponentId, std::int64_t> down_port_excesses_;
-  std::unordered_map<ComponentId, double> duplicate_counts_;
+  std::vector<double> duplicate_counts_;  // By component, or empty.
 };
 
 }  // namespace spray::suspects

@@ -247,6 +247,9 @@ void compute_queue_bounds(const Scenario& scenario, LoggingPeriods periods, doub
     analyses.emplace_back(scenario, periods, ComponentIndex::get_tier(hop));
   }
   const SiteId site_count = mark_doubtful_packets(analyses, tolerance, packets);
+  if (std::ranges::none_of(packets, &PacketPassage::is_in_doubt)) {
+    return;
+  }
   std::vector<PortVisit> visits(packets.size());
   for (std::size_t hop = 1; hop < ComponentIndex::kMaxLinkCount; ++hop) {
     if (ComponentIndex::get_tier(hop) == LinkTier::kCore && !scenario.fabric.has_pods()) {

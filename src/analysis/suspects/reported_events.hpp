@@ -1,6 +1,5 @@
 #pragma once
 
-#include <unordered_map>
 #include <vector>
 
 #include "analysis/suspects/observation.hpp"
@@ -13,8 +12,7 @@ namespace spray::suspects {
 std::vector<Event> list_reported_events(const ComponentIndex& components, const Evidence& evidence,
                                         std::uint32_t thread_count);
 
-// On the routes through each component that has any.
-std::unordered_map<ComponentId, double> count_duplicates(const ComponentIndex& components,
-                                                         const Evidence& evidence);
+// On the routes through each component. Empty if there is none.
+std::vector<double> count_duplicates(const ComponentIndex& components, const Evidence& evidence);
 
 }  // namespace spray::suspects

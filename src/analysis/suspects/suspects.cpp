@@ -173,7 +173,7 @@ class SuspectFinder {
   // Requires that `likelihood` lacks `hypotheses`. `cost` is that of choosing the component.
   Assessment assess_component(ComponentId component, std::vector<Hypothesis> hypotheses,
                               double cost, Likelihood& likelihood) const {
-    const Explainer explainer{table_, likelihood, search_.get_model()};
+    const Explainer explainer = search_.make_explainer(likelihood);
     const std::vector<EventId> events = list_events(hypotheses);
     Assessment assessment{component, std::move(hypotheses),
                           explainer.fit_component(component, events).gain - cost};
