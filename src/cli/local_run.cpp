@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <exception>
+#include <vector>
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
@@ -31,20 +32,31 @@ report::OutputWriter run_locally(const engine::Model& model, const LocalRunOptio
     throw RunError("another command has finished the run meanwhile; continue with --resume");
   }
   run.prepare_files();
-  report::OutputWriter writer(model.scenario, run.get_directory(), options.thread_count);
+  report::OutputWriter writer(model.scenario, run.get_directory(), options.thread_count,
+                              &model.environment.plan);
   const auto write_summary = [&](report::RunStatus status) {
     const std::chrono::duration<double> elapsed =
         std::chrono::steady_clock::now() - options.start_time;
     writer.write_summary(status, {.wall_seconds = elapsed.count()}, options.control);
   };
+  // The output of the last step waits until the simulation has released its memory.
+  std::vector<metrics::ResultChunk> final_chunks;
+  const auto add_chunk = [&](metrics::ResultChunk chunk) {
+    if (chunk.step + 1 == model.scenario.job.step_count) {
+      final_chunks.push_back(std::move(chunk));
+    } else {
+      writer.add_chunk(std::move(chunk));
+    }
+  };
   engine::RunOutcome outcome{};
   try {
-    outcome = engine::run_simulation(
-        model,
-        {.thread_count = options.thread_count,
-         .handle_result = [&](metrics::ResultChunk chunk) { writer.add_chunk(std::move(chunk)); },
-         .handle_progress = options.handle_progress,
-         .interrupt_flag = options.interrupt_flag});
+    outcome = engine::run_simulation(model, {.thread_count = options.thread_count,
+                                             .handle_result = add_chunk,
+                                             .handle_progress = options.handle_progress,
+                                             .interrupt_flag = options.interrupt_flag});
+    for (metrics::ResultChunk& chunk : final_chunks) {
+      writer.add_chunk(std::move(chunk));
+    }
   } catch (const std::exception&) {
     write_summary(report::RunStatus::kFailed);
     throw;

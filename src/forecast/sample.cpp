@@ -173,6 +173,7 @@ Scenario make_sample_scenario(const Job& job, const Sample& sample) {
                   .start_time = get_start_time(sample),
                   .first_step = sample.steps.front().index};
   scenario.output.write_share = scenario.output.write_share.value_or(0.0);
+  scenario.output.finds_suspects = false;
   scenario.faults = sample.faults;
   return scenario;
 }

@@ -20,6 +20,7 @@ Scenario make_control_scenario(Scenario scenario) {
   scenario.control_faults = std::exchange(scenario.faults, {});
   scenario.output = {};
   scenario.output.write_share = 0.0;
+  scenario.output.finds_suspects = false;
   return scenario;
 }
 

@@ -229,11 +229,12 @@ Json make_lossy_links(const RunSummary& summary) {
   return {{"count", groups.size()}, {"largest", rows}};
 }
 
-Json make_slow_writes(const RunSummary& summary, const std::vector<metrics::SlowWrite>& writes) {
+Json make_slow_writes(std::span<const metrics::SlowWrite> writes,
+                      std::span<const WriteCause> causes) {
   Json rows = Json::array();
   for (const metrics::SlowWrite& write : writes) {
     const WriteRecord& record = write.record;
-    const WriteCause cause = find_write_cause(summary, write);
+    const WriteCause& cause = causes[rows.size()];
     rows.push_back({{"step", record.step},
                     {"src", record.source},
                     {"dst", record.destination},
@@ -263,9 +264,17 @@ std::string format_html_report(const RunSummary& summary) {
   data["maps"] = make_maps(summary);
   data["links"] = make_links_json(summary);
   data["lossy_links"] = make_lossy_links(summary);
-  data["suspects"] = make_suspects_json(summary.suspects);
-  data["last_writes"] = make_slow_writes(summary, totals.last_writes);
-  data["longest_writes"] = make_slow_writes(summary, totals.longest_writes);
+  data["suspects"] = nullptr;
+  std::vector<metrics::SlowWrite> writes = totals.last_writes;
+  writes.insert(writes.end(), totals.longest_writes.begin(), totals.longest_writes.end());
+  const std::vector<WriteCause> causes = find_write_causes(summary, writes);
+  data["last_writes"] = make_slow_writes(totals.last_writes, causes);
+  data["longest_writes"] =
+      make_slow_writes(totals.longest_writes, std::span(causes).subspan(totals.last_writes.size()));
+  data["suspects"] = make_suspects_json(summary.suspects.get());
+  if (!summary.scenario.output.finds_suspects) {
+    data["suspects"]["is_omitted"] = true;
+  }
   return fill_page_template(get_page_template(), data.dump());
 }
 

@@ -12,6 +12,7 @@
 #include "report/control_results.hpp"
 #include "report/run_results.hpp"
 #include "scenario/scenario.hpp"
+#include "sim/workload/traffic_plan.hpp"
 #include "store/directory.hpp"
 
 namespace spray::report {
@@ -35,9 +36,10 @@ class OutputWriter {
  public:
   // Appends to the CSV files in `directory`; if they exist, visit_state(ArchiveReader&) must
   // follow. `scenario` must outlive the writer; faults may be appended to it between calls. The
-  // search for suspects uses up to `thread_count` threads.
+  // search for suspects starts with the last step's output, and uses up to `thread_count` threads.
+  // `plan` is that of `scenario` and must outlive the writer; without it, the writer builds one.
   OutputWriter(const Scenario& scenario, std::shared_ptr<store::Directory> directory,
-               std::uint32_t thread_count = 1);
+               std::uint32_t thread_count = 1, const workload::TrafficPlan* plan = nullptr);
   // The same, with a record that has only the writer's files.
   OutputWriter(const Scenario& scenario, const AnchoredPath& output_directory);
   OutputWriter(OutputWriter&&) noexcept;
@@ -50,8 +52,7 @@ class OutputWriter {
 
   // As add_chunk for every leaf of the next step, but holds only one leaf's rows of writes.csv at a
   // time. `load_chunk` takes the leaf.
-  // With `load_write_rows`, the chunks lack those rows. It is called once they are merged, and the
-  // last step's suspects are searched on another thread meanwhile.
+  // With `load_write_rows`, the chunks lack those rows. It is called once they are merged.
   void add_step(const std::function<metrics::ResultChunk(std::uint32_t)>& load_chunk,
                 const std::function<std::string(std::uint32_t)>& load_write_rows = {});
 

@@ -157,7 +157,7 @@ std::string format_result_table(const RunSummary& summary) {
   if (summary.control != nullptr) {
     text += format_control(results, *summary.control);
   }
-  text += format_suspect_lines(summary.suspects) + format_verdicts(summary);
+  text += format_suspect_lines(summary.suspects.get()) + format_verdicts(summary);
   text += fmt::format("run      {:.2f} s, {:.2f} million data packets/s, peak RSS {} MiB\n",
                       summary.cost.wall_seconds,
                       static_cast<double>(counters.data_packets) / summary.cost.wall_seconds / 1e6,

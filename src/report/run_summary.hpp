@@ -1,7 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
+#include <future>
+#include <vector>
 
 #include "analysis/suspects/suspects.hpp"
 #include "base/topology.hpp"
@@ -23,7 +24,9 @@ struct RunSummary {
   RunStatus status;
   RunCost cost;
   const ControlResults* control = nullptr;  // Null if none was run.
-  std::span<const suspects::Suspect> suspects{};
+  std::uint32_t thread_count = 1;
+  // Their search can still be running, so each user reads them last.
+  std::shared_future<std::vector<suspects::Suspect>> suspects;
 };
 
 }  // namespace spray::report

@@ -4,12 +4,17 @@
 
 #include <algorithm>
 #include <array>
+#include <future>
+#include <map>
+#include <mutex>
 #include <optional>
+#include <tuple>
 
 #include "analysis/metrics/fault_scope.hpp"
 #include "analysis/metrics/ideal_time.hpp"
 #include "analysis/metrics/path_latency.hpp"
 #include "analysis/metrics/write_rows.hpp"
+#include "base/parallel.hpp"
 #include "report/derived_metrics.hpp"
 #include "scenario/writer.hpp"
 
@@ -22,14 +27,51 @@ using metrics::ResourceKind;
 constexpr double kOwnSizeShare = 0.8;
 constexpr double kSharedLoadShare = 0.6;
 
+bool is_nic_resource(ResourceKind kind) {
+  return kind == ResourceKind::kNicOutbound || kind == ResourceKind::kNicInbound;
+}
+
 bool explains_time(Picoseconds bound, Picoseconds time, double share) {
   return static_cast<double>(bound.count()) >= share * static_cast<double>(time.count());
 }
 
+// The busy periods of the resources that several slow writes share. Thread-safe.
+class BusyPeriodCache {
+ public:
+  explicit BusyPeriodCache(const RunSummary& summary) : summary_(&summary) {}
+
+  // Of the ports of `nic`, or of the fabric links of its leaf.
+  const std::vector<metrics::BusyPeriod>& get_periods(std::uint32_t step_index, ResourceKind kind,
+                                                      NicId nic) {
+    const StepResult& step = summary_->results.steps.at(step_index);
+    const std::uint32_t leaf = summary_->topology.get_location(nic).leaf;
+    const auto list_periods = [=, summary = summary_, &step] {
+      return metrics::list_busy_periods(
+          {&summary->scenario, &summary->topology, &summary->plan, leaf},
+          {step_index, step.start_time, step.start_time + step.slowest_time}, kind, nic);
+    };
+    std::unique_lock lock(mutex_);
+    const auto periods = periods_
+                             .try_emplace({step_index, kind, is_nic_resource(kind) ? nic : leaf},
+                                          std::async(std::launch::deferred, list_periods))
+                             .first->second;
+    lock.unlock();
+    return periods.get();
+  }
+
+ private:
+  const RunSummary* summary_;
+  std::mutex mutex_;
+  std::map<std::tuple<std::uint32_t, ResourceKind, std::uint32_t>,
+           std::shared_future<std::vector<metrics::BusyPeriod>>>
+      periods_;
+};
+
 class CauseFinder {
  public:
-  CauseFinder(const RunSummary& summary, const metrics::SlowWrite& write)
+  CauseFinder(const RunSummary& summary, BusyPeriodCache& cache, const metrics::SlowWrite& write)
       : summary_(&summary),
+        cache_(&cache),
         write_(write),
         record_(write.record),
         distance_(summary.topology.get_distance(record_.source, record_.destination)) {}
@@ -106,9 +148,7 @@ class CauseFinder {
                                                                 NicId nic) const {
     const StepResult& step = summary_->results.steps.at(record_.step);
     const std::uint32_t leaf = summary_->topology.get_location(nic).leaf;
-    const std::vector<metrics::BusyPeriod> periods = metrics::list_busy_periods(
-        {&summary_->scenario, &summary_->topology, &summary_->plan, leaf},
-        {record_.step, step.start_time, step.start_time + step.slowest_time}, kind, nic);
+    const std::vector<metrics::BusyPeriod>& periods = cache_->get_periods(record_.step, kind, nic);
     const auto next_period = std::ranges::upper_bound(periods, record_.post_time - step.start_time,
                                                       {}, &metrics::BusyPeriod::start);
     if (next_period == periods.begin()) {
@@ -130,8 +170,7 @@ class CauseFinder {
         !explains_time(load.duration, time - get_round_trip(), kSharedLoadShare)) {
       return std::nullopt;
     }
-    const bool is_ports = kind == ResourceKind::kNicOutbound || kind == ResourceKind::kNicInbound;
-    return metrics::IdealBound{load.duration, kind, is_ports ? nic : leaf};
+    return metrics::IdealBound{load.duration, kind, is_nic_resource(kind) ? nic : leaf};
   }
 
   // The longest load on the write's paths that explains its time.
@@ -224,6 +263,7 @@ class CauseFinder {
   }
 
   const RunSummary* summary_;
+  BusyPeriodCache* cache_;
   metrics::SlowWrite write_;
   WriteRecord record_;
   Distance distance_;
@@ -231,15 +271,22 @@ class CauseFinder {
 
 }  // namespace
 
-WriteCause find_write_cause(const RunSummary& summary, const metrics::SlowWrite& write) {
-  const CauseFinder finder(summary, write);
-  WriteCause cause = finder.find_cause();
-  const std::string late_post = finder.describe_late_post();
-  if (!late_post.empty() && (cause.category == "own size" || cause.category == "queueing")) {
-    cause.category = "late post";
-  }
-  cause.explanation += late_post;
-  return cause;
+std::vector<WriteCause> find_write_causes(const RunSummary& summary,
+                                          std::span<const metrics::SlowWrite> writes) {
+  constexpr std::uint64_t kMinParallelWriteCount = 10'000;  // Of a step.
+  BusyPeriodCache cache(summary);
+  std::vector<WriteCause> causes(writes.size());
+  const bool uses_threads = summary.plan.get_write_count() >= kMinParallelWriteCount;
+  run_in_parallel(writes.size(), uses_threads ? summary.thread_count : 1, [&](std::size_t index) {
+    const CauseFinder finder(summary, cache, writes[index]);
+    WriteCause& cause = causes[index] = finder.find_cause();
+    const std::string late_post = finder.describe_late_post();
+    if (!late_post.empty() && (cause.category == "own size" || cause.category == "queueing")) {
+      cause.category = "late post";
+    }
+    cause.explanation += late_post;
+  });
+  return causes;
 }
 
 }  // namespace spray::report

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "report/run_summary.hpp"
 
@@ -12,7 +14,8 @@ struct WriteCause {
   std::string explanation;
 };
 
-// Why `write` took as long as it did, from its losses and the load on the links that it needs.
-WriteCause find_write_cause(const RunSummary& summary, const metrics::SlowWrite& write);
+// Why each write took as long as it did, from its losses and the load on the links that it needs.
+std::vector<WriteCause> find_write_causes(const RunSummary& summary,
+                                          std::span<const metrics::SlowWrite> writes);
 
 }  // namespace spray::report

@@ -1,6 +1,7 @@
 #include "scenario/write_list.hpp"
 
 #include <csv.h>
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -402,11 +403,14 @@ std::vector<ListedWrite> parse_write_list(std::string_view text, const std::stri
 
 std::string format_write_list(std::span<const ListedWrite> writes) {
   std::string text = fmt::format("{}\n", fmt::join(kColumnNames, ","));
+  std::array<char, 96> row{};
   for (const ListedWrite& write : writes) {
     const std::int64_t start = write.start.count();
-    fmt::format_to(std::back_inserter(text), "{},{},{},{}", write.source, write.destination,
-                   write.size, start / 1000);
-    text += start % 1000 == 0 ? "\n" : fmt::format(".{:03}\n", start % 1000);
+    char* end = fmt::format_to(row.data(), FMT_COMPILE("{},{},{},{}"), write.source,
+                               write.destination, write.size, start / 1000);
+    end = start % 1000 == 0 ? end : fmt::format_to(end, FMT_COMPILE(".{:03}"), start % 1000);
+    *end++ = '\n';
+    text.append(row.data(), end);
   }
   return text;
 }

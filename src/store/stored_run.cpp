@@ -60,6 +60,9 @@ std::vector<std::string> list_result_names(const Scenario& scenario) {
   if (!scenario.has_graph_pattern()) {
     std::erase(names, kIterationsName);
   }
+  if (!scenario.output.finds_suspects) {
+    std::erase(names, kSuspectsName);
+  }
   if (!scenario.output.watches_links()) {
     std::erase(names, kLinksName);
   }

@@ -248,7 +248,9 @@ function showSuspects() {
         ["First seen", (suspect) => formatTime(suspect.first_seen_ns)],
         ["Evidence", describeSuspectEvidence, true],
       ],
-      "The endpoints' evidence singles out no component.",
+      data.suspects.is_omitted
+        ? "A forecast's samples have no suspects. To find them, run this directory's scenario.toml."
+        : "The endpoints' evidence singles out no component.",
     ),
     describeOmission(worst.length, count, "suspects that are worst; suspects.csv has all"),
     createNote(
