@@ -6,9 +6,6 @@
 namespace spray::cluster {
 namespace {
 
-// Short rounds share a message. Those that the mirror lacks at a loss are replayed at the barrier.
-constexpr Milliseconds kMinMessageInterval{20};
-
 // An epoch has new groups of leaves, so its mirrors start again at the checkpoint. They advance at
 // most this many times as fast as the rounds, which their transfer would otherwise delay.
 constexpr std::uint64_t kMaxSpeedRatio = 8;

@@ -12,6 +12,10 @@ namespace spray::cluster {
 // With that mirror, the survivors hold all input of a lost owner's leaves.
 class MirrorWriter {
  public:
+  // Short rounds share a message. Those that the mirror lacks at a loss are replayed at the
+  // barrier.
+  static constexpr Milliseconds kMinMessageInterval{20};
+
   MirrorWriter(const Plan& plan, std::uint32_t rank);
 
   // Call in every round, once `log` has all leaves' output of `round`. Returns a message if one is
