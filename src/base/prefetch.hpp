@@ -133,8 +133,9 @@ class PrefetchQueue {
   }
 
   // Loads the next lines. The range that was added last comes first.
+  template <CacheLevel kLevel = CacheLevel::kL1, std::size_t kLineCount = 8>
   [[gnu::always_inline]] void load_lines() {
-    constexpr std::size_t kStepSize = 8 * kCacheLineSize;
+    constexpr std::size_t kStepSize = kLineCount * kCacheLineSize;
     if (current_.begin >= current_.end) {
       if (range_count_ == 0) {
         return;
@@ -142,7 +143,7 @@ class PrefetchQueue {
       current_ = ranges_[--range_count_];
     }
     for (std::size_t offset = 0; offset < kStepSize; offset += kCacheLineSize) {
-      prefetch_line(reinterpret_cast<const void*>(current_.begin + offset));
+      prefetch_line<kLevel>(reinterpret_cast<const void*>(current_.begin + offset));
     }
     current_.begin += kStepSize;
   }

@@ -32,6 +32,8 @@ class BackgroundLoss {
   [[nodiscard]] bool may_hit(std::uint64_t link_seed, Picoseconds start) const {
     return FaultSchedule::draw_transmission(link_seed, start) <= max_draw_;
   }
+  // may_hit is mix_bits(get_hash_offset(`link_seed`) + `start`) <= get_max_draw().
+  [[nodiscard]] std::uint64_t get_max_draw() const { return max_draw_; }
 
  private:
   std::uint32_t fault_index_ = kNoFault;

@@ -76,6 +76,16 @@ class StripeTable {
   // finish_sweep. They sweep only if enough entries were added since the last time to pay for it.
   void begin_sweep_if_due();
   void mark_packets(std::span<const Packet> packets);
+  // As mark_packets, for `elements` whose stripes `get_index` returns.
+  void mark_elements(const auto& elements, auto get_index) {
+    if (is_sweeping()) {
+      std::uint8_t* const is_unmarked = is_unmarked_.data();
+#pragma GCC unroll 8
+      for (const auto& element : elements) {
+        is_unmarked[get_index(element)] = 0;
+      }
+    }
+  }
   void finish_sweep();
   [[nodiscard]] bool is_sweeping() const { return !is_unmarked_.empty(); }
 

@@ -16,8 +16,6 @@ namespace spray::fabric {
 // Times are OrderKeys relative to the horizon, so a negative time is before it.
 class UniformPort {
  public:
-  static constexpr std::size_t kOutputPadding = 0;  // Packets written beyond the departures.
-
   struct Parameters {
     Hop hop;
     std::uint32_t plane;
@@ -74,7 +72,7 @@ class UniformPort {
     return std::max(Picoseconds{first_time >> kSaltBitCount}, port.idle_time - horizon_);
   }
 
- protected:
+ private:
   static bool is_plain_control(const Packet& packet) {
     return (packet.flags & (PacketFlags::kControl | PacketFlags::kTraced)) == PacketFlags::kControl;
   }

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "sim/fabric/buffer.hpp"
+#include "sim/fabric/packet_word.hpp"
+
+namespace spray::fabric {
+
+// Packet words with one column for each lane, so that a vector holds one packet of each of several
+// lanes, and sorts or forwards all of them without a shuffle. Every word is padding between runs.
+struct LaneMatrix {
+  static constexpr std::uint32_t kMaxWidth = 8;  // Words in a vector.
+  static constexpr std::uint32_t kMaxRowCount = 160;
+  // A group's rows can be read this far after their end.
+  static constexpr std::uint32_t kMaxRowDistance = 256;
+
+  // Sets `stride` for `column_count` columns, and makes room for them.
+  void prepare_columns(std::uint32_t column_count) {
+    // An odd number of cache lines spreads a column over all the cache's sets.
+    stride = ((column_count + kMaxWidth - 1) / kMaxWidth | 1) * kMaxWidth;
+    cursors.resize(stride);
+    extend_padding(cells, kMaxRowCount * stride + 1);  // The last cell takes discarded words.
+    extend_padding(group_rows, (kMaxRowCount + kMaxRowDistance) * kMaxWidth);
+  }
+
+  std::uint32_t stride = 0;  // Words in a row of `cells`.
+  Buffer<std::int64_t> cells;
+  Buffer<std::uint32_t> cursors;    // By lane: the index of its next cell.
+  Buffer<std::int64_t> group_rows;  // Of the vector of lanes that is being processed.
+
+ private:
+  static void extend_padding(Buffer<std::int64_t>& words, std::size_t size) {
+    if (words.size() < size) {
+      words.resize(size);
+      std::ranges::fill(words, packet_word::kPadding);
+    }
+  }
+};
+
+}  // namespace spray::fabric
