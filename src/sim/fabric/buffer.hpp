@@ -43,6 +43,11 @@ class Buffer {
   [[nodiscard]] const Element& operator[](std::size_t index) const { return begin()[index]; }
 
   void clear() { end_ = begin(); }
+  void swap(Buffer& other) noexcept {
+    std::swap(end_, other.end_);
+    std::swap(limit_, other.limit_);
+    storage_.swap(other.storage_);
+  }
   // Also frees the storage.
   void release_storage() {
     storage_ = std::vector<Line>();

@@ -3,15 +3,16 @@
 namespace spray::fabric {
 
 void HeldRows::copy_packets(std::uint32_t plane, Buffer<Packet>& output) const {
+  if (empty()) {
+    return;
+  }
   const OrderKey origin = packet_word::get_origin(horizon);
   const std::int64_t* word = words.begin();
-  for (std::uint32_t first_port = 0; const RowCounts counts : row_counts) {
-    for (int row = 0; row < counts.control + counts.data; ++row) {
-      for (std::uint32_t port = first_port; port < first_port + width; ++port, ++word) {
-        if (*word != packet_word::kPadding) {
-          output.push_back(packet_word::decode_packet(*word, origin, plane,
-                                                      2 * port + (row < counts.control ? 0 : 1)));
-        }
+  for (std::uint32_t first_port = 0; const std::uint32_t row_count : row_counts) {
+    for (std::uint32_t index = 0; index < row_count * width; ++index, ++word) {
+      if (*word != packet_word::kPadding) {
+        output.push_back(
+            packet_word::decode_packet(*word, origin, plane, 2 * (first_port + index % width) + 1));
       }
     }
     first_port += width;

@@ -62,7 +62,8 @@ struct Lane {
   std::uint32_t count;
   Packet* packets;
 };
-inline constexpr std::size_t kLanePadding = 64;
+inline constexpr std::size_t kLanePadding = 16;
+inline constexpr OrderKey kSentinelDistance = OrderKey{1} << 62;
 
 // Vector instructions do not repay their set-up in a run of fewer packets.
 inline constexpr std::size_t kMinVectorPacketCount = 16;

@@ -12,7 +12,8 @@ namespace spray::fabric {
 // lanes, and sorts or forwards all of them without a shuffle. Every word is padding between runs.
 struct LaneMatrix {
   static constexpr std::uint32_t kMaxWidth = 8;  // Words in a vector.
-  static constexpr std::uint32_t kMaxRowCount = 160;
+  static constexpr std::uint32_t kMaxRowCount = 128;
+  static constexpr std::uint32_t kSpareRowCount = 4;  // Rows are read in blocks.
   // A group's rows can be read this far after their end.
   static constexpr std::uint32_t kMaxRowDistance = 256;
 
@@ -20,17 +21,26 @@ struct LaneMatrix {
   void prepare_columns(std::uint32_t column_count) {
     // An odd number of cache lines spreads a column over all the cache's sets.
     stride = ((column_count + kMaxWidth - 1) / kMaxWidth | 1) * kMaxWidth;
-    cursors.resize(stride);
-    extend_padding(cells, kMaxRowCount * stride + 1);  // The last cell takes discarded words.
+    cursors.resize(stride + 1);
+    row_scale = (std::uint64_t{1} << kRowScaleShift) / stride + 1;
+    extend_padding(cells, (kMaxRowCount + kSpareRowCount) * stride);
     extend_padding(group_rows, (kMaxRowCount + kMaxRowDistance) * kMaxWidth);
   }
 
+  // `index` / `stride`.
+  [[nodiscard]] std::uint32_t get_row(std::uint32_t index) const {
+    return static_cast<std::uint32_t>(index * row_scale >> kRowScaleShift);
+  }
+
+  std::uint64_t row_scale = 0;
   std::uint32_t stride = 0;  // Words in a row of `cells`.
   Buffer<std::int64_t> cells;
   Buffer<std::uint32_t> cursors;    // By lane: the index of its next cell.
   Buffer<std::int64_t> group_rows;  // Of the vector of lanes that is being processed.
 
  private:
+  static constexpr int kRowScaleShift = 40;
+
   static void extend_padding(Buffer<std::int64_t>& words, std::size_t size) {
     if (words.size() < size) {
       words.resize(size);

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <cstring>
-#include <numeric>
+#include <type_traits>
 #include <utility>
 
 #include "base/instruction_set.hpp"
 #include "base/prefetch.hpp"
+#include "sim/fabric/matrix_sort.hpp"
 
 namespace spray::fabric {
 namespace {
@@ -16,9 +17,6 @@ constexpr std::size_t kLanesPerSparsePacket = 16;
 constexpr std::size_t kMaxBucketCount = 2048;
 // A lane with a packet further than this from its position is sorted by comparison afterwards.
 constexpr int kMaxInsertionDistance = 16;
-
-// The keys before and after a lane are this far from the time range.
-constexpr OrderKey kSentinelDistance = OrderKey{1} << 62;
 
 // Moves `*position` towards the front of its lane. Returns false if it is still out of order.
 [[gnu::noinline]] bool insert_packet(Packet* position, const StripeTable& stripes) {
@@ -58,6 +56,13 @@ template <typename Layout>
 std::span<const Lane> PacketSorter::sort_packets(HeldLanes& held, Buffer<Packet>& fresh,
                                                  Layout layout, TimeRange range,
                                                  const StripeTable& stripes) {
+  if constexpr (std::is_same_v<Layout, NicLanes>) {
+    if (try_sort_with_networks(held, fresh, layout, range, stripes)) {
+      held.clear();
+      fresh.clear();
+      return lanes_;
+    }
+  }
   list_groups(held, fresh, layout);
   by_lane_.resize(held.get_packets().size() + fresh.size() +
                   2 * (Layout::kGroupSize * groups_.size() + kLanePadding));
@@ -71,10 +76,6 @@ std::span<const Lane> PacketSorter::sort_packets(HeldLanes& held, Buffer<Packet>
 template <typename Layout>
 void PacketSorter::dispatch_sort(const Input<Layout>& input) {
 #if defined(SPRAY_TARGET_AVX512)
-  if (instruction_set_ == InstructionSet::kAvx512 && input.fresh.size() >= kMinVectorPacketCount) {
-    sort_with_networks(input);
-    return;
-  }
   if (instruction_set_ >= InstructionSet::kAvx2) {
     sort_by_counting_avx2(input);
     return;
@@ -85,28 +86,48 @@ void PacketSorter::dispatch_sort(const Input<Layout>& input) {
 
 template <typename Layout>
 void PacketSorter::sort_by_counting(const Input<Layout>& input) {
-  lay_out_lanes<Layout::kGroupSize, false>(*input.held, make_order_key(input.range.begin, 0));
+  lay_out_lanes<Layout::kGroupSize>(*input.held, make_order_key(input.range.begin, 0));
   insert_in_lanes(input.fresh.size() <= kMaxInsertionDistance
                       ? input.fresh
                       : sort_by_time(input.fresh, input.range),
                   input.layout, *input.stripes);
 }
 
-#if defined(SPRAY_TARGET_AVX512)
-template <typename Layout>
-[[SPRAY_TARGET_AVX2]] void PacketSorter::sort_with_networks(const Input<Layout>& input) {
-  if (lay_out_lanes<Layout::kGroupSize, true>(*input.held, make_order_key(input.range.begin, 0)) >
-      NetworkSorter::kMaxFreshCount) {
-    insert_in_lanes(sort_by_time(input.fresh, input.range), input.layout, *input.stripes);
-    return;
+bool PacketSorter::try_sort_with_networks(const HeldLanes& held, Buffer<Packet>& fresh,
+                                          NicLanes layout, TimeRange range,
+                                          const StripeTable& stripes) {
+  // A network costs as much for an empty lane as for the longest one beside it. Lanes vary, so
+  // their mean must be well below the limit.
+  const std::size_t fresh_count = fresh.size();
+  if (instruction_set_ < InstructionSet::kAvx2 || fresh_count < 4 * layout.lane_count ||
+      fresh_count > layout.lane_count * LaneMatrix::kMaxRowCount * 3 / 4) {
+    return false;
   }
-  visit_packets(input.fresh,
-                [layout = input.layout, lane_ends = lane_ends_.begin()](const Packet& packet) {
-                  *lane_ends[layout.get_lane(packet)]++ = packet;
-                });
-  network_sorter_.sort_lanes(fresh_parts_, input.range, *input.stripes);
+  by_lane_.resize(fresh_count + held.get_packets().size() + 2 * (layout.lane_count + kLanePadding));
+  prefixes_.resize(layout.lane_count);
+  std::ranges::fill(prefixes_, std::span<const Packet>());
+  const Packet* end = held.get_packets().data();
+  for (const HeldLanes::Segment& segment : held.get_segments()) {
+    const Packet* const begin = std::exchange(end, end + segment.count);
+    // Fresh packets can overtake the held ones that are in the time range.
+    const Packet* const later = std::find_if(begin, end, [&](const Packet& packet) {
+      return !is_key_lower(packet.key, make_order_key(range.begin, 0));
+    });
+    prefixes_[segment.lane] = {begin, later};
+    fresh.set_end(copy_packet_blocks<HeldLanes::kMaxBlockSize>(
+        {later, end}, fresh.reserve_tail(segment.count + HeldLanes::kMaxBlockSize)));
+  }
+  lanes_.clear();
+  unordered_lanes_.clear();
+  if (!try_sort_in_matrix(instruction_set_,
+                          {&fresh, prefixes_.begin(), layout, range, &matrix_,
+                           by_lane_.begin() + kLanePadding, &lanes_, &unordered_lanes_})) {
+    fresh.resize(fresh_count);
+    return false;
+  }
+  sort_unordered_lanes(stripes);
+  return true;
 }
-#endif
 
 // Fills `held_counts_`, `fresh_counts_` and `groups_`.
 template <typename Layout>
@@ -147,21 +168,18 @@ void PacketSorter::list_groups(const HeldLanes& held, std::span<const Packet> fr
 }
 
 // Puts each lane's held packets in `by_lane_`, and points `lane_ends_` at the room after them.
-template <std::uint32_t kGroupSize, bool kListsFreshParts>
-[[gnu::always_inline]] inline std::uint32_t PacketSorter::lay_out_lanes(const HeldLanes& held,
-                                                                        OrderKey begin_key) {
+template <std::uint32_t kGroupSize>
+[[gnu::always_inline]] inline void PacketSorter::lay_out_lanes(const HeldLanes& held,
+                                                               OrderKey begin_key) {
   std::uint32_t* const held_counts = held_counts_.begin();
   std::uint32_t* const fresh_counts = fresh_counts_.begin();
   Packet** const lane_ends = lane_ends_.begin();
   lanes_.resize(kGroupSize * groups_.size());
   Lane* lane = lanes_.begin();
-  fresh_parts_.clear();
-  std::span<Packet>* fresh_part = fresh_parts_.reserve_tail(lanes_.size() + 1);
   // Even a copy of no packets reads a block.
   const Packet* held_packet =
       held.get_packets().empty() ? by_lane_.begin() : held.get_packets().data();
   Packet* position = by_lane_.begin() + kLanePadding;
-  std::uint32_t max_fresh_count = 0;
   for (const std::uint32_t first_lane : groups_) {
 #pragma GCC unroll 2
     for (std::uint32_t offset = 0; offset < kGroupSize; ++offset) {
@@ -176,17 +194,10 @@ template <std::uint32_t kGroupSize, bool kListsFreshParts>
               : copy_packet_blocks<HeldLanes::kMaxBlockSize>({held_packet, held_count}, position);
       held_packet += held_count;
       lane_ends[index] = position;
-      if constexpr (kListsFreshParts) {
-        *fresh_part = {position, fresh_count};
-        fresh_part += std::min(fresh_count, 1U);
-        max_fresh_count = std::max(max_fresh_count, fresh_count);
-      }
       position += fresh_count;
       (position++)->key = begin_key + kSentinelDistance;
     }
   }
-  fresh_parts_.set_end(fresh_part);
-  return max_fresh_count;
 }
 
 // The buckets form a ring, so that a bucket's index is a bit field of the key. A packet outside
@@ -234,12 +245,11 @@ void PacketSorter::insert_in_lanes(std::span<const Packet> packets, Layout layou
 }
 
 void PacketSorter::sort_unordered_lanes(const StripeTable& stripes) {
-  Packet** const lane_ends = lane_ends_.begin();
   std::ranges::sort(unordered_lanes_);
   unordered_lanes_.set_end(std::ranges::unique(unordered_lanes_).begin());
   for (const std::uint32_t index : unordered_lanes_) {
-    const std::uint32_t count = std::ranges::lower_bound(lanes_, index, {}, &Lane::index)->count;
-    std::stable_sort(lane_ends[index] - count, lane_ends[index],
+    const Lane& lane = *std::ranges::lower_bound(lanes_, index, {}, &Lane::index);
+    std::stable_sort(lane.packets, lane.packets + lane.count,
                      [&](const Packet& left, const Packet& right) {
                        return arrives_earlier(left, right, stripes);
                      });

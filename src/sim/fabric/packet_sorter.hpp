@@ -6,13 +6,13 @@
 #include "base/instruction_set.hpp"
 #include "sim/fabric/buffer.hpp"
 #include "sim/fabric/lane.hpp"
-#include "sim/fabric/network_sorter.hpp"
+#include "sim/fabric/lane_matrix.hpp"
 
 namespace spray::fabric {
 
-// Orders the arrivals of a stage, with a counting sort by lane. With AVX-512, a NetworkSorter then
-// orders each lane. Without it, or if a lane is too long, a counting sort by coarse time comes
-// first, which leaves only packets that are nanoseconds apart for an insertion step to order.
+// Orders the arrivals of a stage. A counting sort by coarse time and one by lane leave only packets
+// that are nanoseconds apart for an insertion step to order. With AVX2 or AVX-512, the lanes of a
+// busy block of NICs go through sorting networks instead.
 // One sorter serves all the leaves of a thread, so that its buffers stay in the cache.
 class PacketSorter {
  public:
@@ -46,12 +46,12 @@ class PacketSorter {
   [[SPRAY_TARGET_AVX2]] void sort_by_counting_avx2(const Input<Layout>& input) {
     sort_by_counting(input);
   }
-  template <typename Layout>
-  [[SPRAY_TARGET_AVX2]] void sort_with_networks(const Input<Layout>& input);
 #endif
-  // With kListsFreshParts, returns the largest number of fresh packets in a lane.
-  template <std::uint32_t kGroupSize, bool kListsFreshParts>
-  std::uint32_t lay_out_lanes(const HeldLanes& held, OrderKey begin_key);
+  // Returns false, with `fresh` unchanged, if the counting sorts suit the input better.
+  bool try_sort_with_networks(const HeldLanes& held, Buffer<Packet>& fresh, NicLanes layout,
+                              TimeRange range, const StripeTable& stripes);
+  template <std::uint32_t kGroupSize>
+  void lay_out_lanes(const HeldLanes& held, OrderKey begin_key);
   [[gnu::always_inline]] inline std::span<const Packet> sort_by_time(
       std::span<const Packet> packets, TimeRange range);
   template <typename Layout>
@@ -68,9 +68,9 @@ class PacketSorter {
   Buffer<Packet> by_time_;
   Buffer<Packet> by_lane_;
   Buffer<Lane> lanes_;
-  Buffer<std::span<Packet>> fresh_parts_;  // Of the lanes that have one.
+  Buffer<std::span<const Packet>> prefixes_;  // As in MatrixSort.
   Buffer<std::uint32_t> unordered_lanes_;
-  NetworkSorter network_sorter_;
+  LaneMatrix matrix_;
 };
 
 }  // namespace spray::fabric

@@ -15,7 +15,7 @@ inline constexpr int kKeyShift = 21;
 inline constexpr int kTimeShift = kKeyShift + kSaltBitCount;
 
 // Times since the origin: 50 us before a run's horizon, and 16 us after it.
-inline constexpr std::int64_t kMinTime = 1 << 15;
+inline constexpr std::int64_t kMinTime = 1 << 16;
 inline constexpr std::int64_t kHorizonTime = 3 << 24;
 inline constexpr std::int64_t kEndTime = (1 << 26) - (1 << 16);
 

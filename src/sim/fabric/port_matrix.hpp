@@ -31,6 +31,7 @@ struct PortMatrix {
     const std::uint64_t* loss_offsets;  // get_hash_offset of the link's seed.
     BackgroundLoss background_loss;
     HeldRows* held;
+    Buffer<Packet>* held_control_packets;  // Empty at first.
     Buffer<Packet>* arrivals;
     std::span<Buffer<Packet>> outputs;  // As in SwitchPorts::run_until.
     PrefetchQueue* prefetch_queue;
@@ -57,6 +58,7 @@ struct PortMatrix {
 
   // Columns: the data lanes of all ports, then their control lanes.
   LaneMatrix lanes;
+  Buffer<std::int64_t> old_words;       // Swapped with those of the HeldRows.
   Buffer<std::uint8_t> rejected_ports;  // By group of ports: a bit for each.
 };
 

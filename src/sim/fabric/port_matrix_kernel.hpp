@@ -3,6 +3,40 @@
 // Step i of a group of ports sends the control packets that precede each port's i-th data packet,
 // and then that packet. Times are those of packet words.
 
+inline constexpr int kFlagsShift = get_field_shift(offsetof(Packet, flags));
+inline constexpr std::int64_t kFlagUnit = std::int64_t{1} << kFlagsShift;
+
+// The lanes of PortLanes, for full-size data and plain control packets.
+struct PortLaneFormat {
+  SPRAY_KERNEL_INLINE static Words select_fields(Words fields) {
+    return fields & (UINT8_MAX * kFlagUnit | packet_word::kStripeMask);
+  }
+  SPRAY_KERNEL_INLINE static Words get_low_bits(Words fields, std::size_t /*index*/) {
+    return (fields | shift_right(fields, kFlagsShift - packet_word::kMarkShift)) &
+           ((1 << packet_word::kKeyShift) - 1);
+  }
+  // No control packet is full-size or has a mark.
+  SPRAY_KERNEL_INLINE static Mask is_supported(Words minimum, Words field_union) {
+    constexpr int kOtherFlags =
+        UINT8_MAX & ~(PacketFlags::kEcn | PacketFlags::kControl | PacketFlags::kFullSize);
+    return is_less(broadcast_word(PacketFlags::kControl * kFlagUnit - 1), minimum) &
+           is_equal(field_union & kOtherFlags * kFlagUnit, Words{});
+  }
+  SPRAY_KERNEL_INLINE static Words get_lanes(Words fields) {
+    return shift_right(fields, get_field_shift(offsetof(Packet, port)) - 1);
+  }
+
+  void reject_port(std::uint32_t port) const {
+    matrix->rejected_ports[port / kWidth] |= static_cast<std::uint8_t>(1U << port % kWidth);
+  }
+  [[gnu::noinline]] void reject_packet(const Packet& packet) const {
+    reject_port(packet.port);
+    matrix->rejected_packets.push_back(packet);
+  }
+
+  PortMatrix* matrix;
+};
+
 class PortKernel {
  public:
   [[SPRAY_KERNEL_TARGET]] PortKernel(PortMatrix& matrix, const PortMatrix::Run& run)
@@ -12,17 +46,14 @@ class PortKernel {
         origin_(packet_word::get_origin(run.horizon)) {
     const Network& network = *run.network;
     matrix.lanes.prepare_columns(2 * kWidth * group_count_);
-    matrix.rejected_ports.resize(group_count_);
-    std::ranges::fill(matrix.rejected_ports, 0);
-    for (const std::uint32_t port : run.faulty_ports) {
-      reject_port(port);
-    }
     stride_ = matrix.lanes.stride;
     rows_ = reinterpret_cast<Words*>(matrix.lanes.group_rows.begin());
-    marker_distances_ = network.ecn.get_short_packet_counts();
     max_data_count_ =
         std::min(static_cast<std::uint32_t>(run.peak_queue_size) / (network.mtu + kHeaderSize),
                  LaneMatrix::kMaxRowCount);
+    marker_distances_ = network.ecn.get_short_packet_counts();
+    // The first level has the lowest threshold.
+    short_queue_count_ = std::min<std::size_t>(marker_distances_[0], max_data_count_);
     max_control_count_ =
         std::min(network.config.control_buffer_size / kHeaderSize, kMaxControlCount);
 
@@ -36,30 +67,54 @@ class PortKernel {
     data_durations_ = broadcast_word(network.get_timing(run.hop).full_packet_duration.count());
     control_durations_ = broadcast_word(network.get_timing(run.hop).header_duration.count());
     origin_times_ = broadcast_word(run.horizon.count() - packet_word::kHorizonTime);
+    word_changes_ = shift_left(broadcast_word((run.held->horizon - run.horizon).count()),
+                               packet_word::kTimeShift);
+    max_draws_ = broadcast_word((run.background_loss.get_max_draw() >> kDrawShift) + 1);
+    sent_time_offsets_ = broadcast_word(std::int64_t{1} << (63 - packet_word::kTimeShift));
+    horizons_ = broadcast_word(packet_word::kHorizonTime);
+    last_times_ = horizons_ - 1;
+    key_units_ = broadcast_word(1 << packet_word::kKeyShift);
+    low_bit_masks_ = broadcast_word((std::int64_t{1} << packet_word::kTimeShift) - 1);
+    stripe_masks_ = broadcast_word(packet_word::kStripeMask);
+    marks_ = broadcast_word(PacketFlags::kEcn * kFlagUnit);
+    full_size_flags_ = broadcast_word(PacketFlags::kFullSize * kFlagUnit);
+    control_flags_ = broadcast_word(PacketFlags::kControl * kFlagUnit);
+    mix_factors_[0] = broadcast_word(kMixFactors[0]);
+    mix_factors_[1] = broadcast_word(kMixFactors[1]);
     first_arrivals_ = next_event_times_ = broadcast_word(INT32_MAX);
   }
 
   [[SPRAY_KERNEL_TARGET]] Picoseconds run_ports() {
-    load_held_rows();
-    scatter_arrivals();
+    const PortLaneFormat format{matrix_};
+    matrix_->rejected_ports.resize(group_count_);
+    std::ranges::fill(matrix_->rejected_ports, 0);
+    for (const std::uint32_t port : run_.faulty_ports) {
+      format.reject_port(port);
+    }
+    set_cursors();
+    scatter_packets(*run_.arrivals, origin_, format, matrix_->lanes);
+    run_.arrivals->clear();
+
     HeldRows& held = *run_.held;
+    held.words.swap(matrix_->old_words);
+    old_row_ = reinterpret_cast<const Words*>(matrix_->old_words.begin());
     held.clear();
-    held.row_counts.resize(group_count_);
     for (std::uint32_t group = 0; group < group_count_; ++group) {
       run_group(group);
     }
+    clear_rows(rows_, 0, used_row_count_);
     held.width = kWidth;
     held.horizon = run_.horizon;
     held.first_arrival = get_earliest_time(first_arrivals_);
-    return held.empty() ? kNever : get_earliest_time(next_event_times_);
+    return held.empty() && run_.held_control_packets->empty()
+               ? kNever
+               : get_earliest_time(next_event_times_);
   }
 
  private:
   static constexpr std::uint32_t kMaxControlCount = 16;
-  static constexpr std::uint32_t kAllLanes = (1U << kWidth) - 1;
-  static constexpr int kFlagsShift = get_field_shift(offsetof(Packet, flags));
-  // In the word of a control packet that has departed, whose time is the end of its transmission.
-  static constexpr std::int64_t kSentFlag = INT64_MIN;
+  // mix_bits has these high bits before its last step.
+  static constexpr int kDrawShift = 33;
 
   // A vector of ports. Its data rows are `rows_`.
   struct Group {
@@ -79,15 +134,6 @@ class PortKernel {
     unsigned lossy_lanes = 0;
   };
 
-  void reject_port(std::uint32_t port) {
-    matrix_->rejected_ports[port / kWidth] |= static_cast<std::uint8_t>(1U << port % kWidth);
-  }
-
-  [[gnu::noinline]] void reject_packet(const Packet& packet) {
-    reject_port(packet.port);
-    matrix_->rejected_packets.push_back(packet);
-  }
-
   [[nodiscard]] SPRAY_KERNEL_INLINE Picoseconds get_earliest_time(Words times) const {
     return Picoseconds{origin_times_[0] + INT32_MAX -
                        static_cast<std::int64_t>(reduce_max_halves(INT32_MAX - times))};
@@ -101,112 +147,53 @@ class PortKernel {
     return is_less(Words{}, broadcast_word(bits) & broadcast_word(1) << make_indices());
   }
 
-  // Also sets the cursors. Those of a port's two lanes form one word.
-  [[SPRAY_KERNEL_TARGET, gnu::noinline]] void load_held_rows() {
-    const HeldRows& held = *run_.held;
-    const auto* row = reinterpret_cast<const Words*>(held.words.begin());
-    const Words changes = broadcast_word(
-        held.empty() ? 0 : (held.horizon - run_.horizon).count() << packet_word::kTimeShift);
-    const std::size_t stride = stride_;
+  // The cursors of a port's two lanes form one word.
+  SPRAY_KERNEL_INLINE void set_cursors() {
+    HeldRows& held = *run_.held;
+    if (held.empty()) {
+      held.row_counts.resize(group_count_);
+      std::ranges::fill(held.row_counts, 0);
+      held.cursors.resize(kWidth * group_count_);
+      std::iota(held.cursors.begin(), held.cursors.end(), 0U);
+    }
+    auto* const cursors = reinterpret_cast<Words*>(matrix_->lanes.cursors.begin());
     for (std::uint32_t group = 0; group < group_count_; ++group) {
-      const HeldRows::RowCounts counts =
-          held.empty() ? HeldRows::RowCounts{} : held.row_counts[group];
-      Words cursors{};
-#pragma GCC unroll 2
-      for (int is_data = 0; is_data < 2; ++is_data) {
-        const std::uint32_t column = kWidth * (group + (is_data != 0 ? 0 : group_count_));
-        cursors += (make_indices() + column) << 32 * is_data;
-        const Words steps = broadcast_word(stride << 32 * is_data);
-        std::int64_t* cells = matrix_->lanes.cells.begin() + column;
-        for (const Words* const end = row + (is_data != 0 ? counts.data : counts.control);
-             row != end; ++row, cells += stride) {
-          const Mask has_packet = is_packet(*row);
-          *reinterpret_cast<Words*>(cells) = add_if(has_packet, *row, changes);
-          cursors = add_if(has_packet, cursors, steps);
-        }
-      }
-      reinterpret_cast<Words*>(matrix_->lanes.cursors.begin())[group] = cursors;
+      cursors[group] = load_half_words(&held.cursors[kWidth * group]) << 32 |
+                       (make_indices() + kWidth * (group_count_ + group));
     }
   }
 
-  // Stores the words of kWidth `packets`. Returns a bit for each that has no valid word.
-  SPRAY_KERNEL_INLINE static unsigned encode_packets(const Packet* packets, Words origins,
-                                                     Words& words) {
-    const WordPairs pairs = load_pairs(packets);
-    const Words keys = add_wrapping(pairs.first, origins);
-    constexpr std::int64_t kMark = std::int64_t{PacketFlags::kEcn} << kFlagsShift;
-    const Words flags = pairs.second & std::int64_t{0xff} << kFlagsShift;
-    words = keys << packet_word::kKeyShift | (pairs.second & packet_word::kStripeMask) |
-            shift_right(flags & kMark, kFlagsShift - packet_word::kMarkShift);
-    const Mask is_regular =
-        is_equal(flags & ~kMark, broadcast_word(kMark * PacketFlags::kFullSize)) |
-        is_equal(flags, broadcast_word(kMark * PacketFlags::kControl));
-    return get_bits(is_regular & is_less(broadcast_word(-1), check_time_range(keys))) ^ kAllLanes;
-  }
-
-  // A store that misses the L1 cache waits for the stores before it, but a prefetch does not. So a
-  // chunk's cells are found first, and written afterwards.
-  [[SPRAY_KERNEL_TARGET, gnu::noinline]] void scatter_arrivals() {
-    constexpr std::uint32_t kChunkSize = 64;
-    Buffer<Packet>& arrivals = *run_.arrivals;
-    const Packet* const end = arrivals.reserve_tail(kWidth);
-    std::int64_t* const cells = matrix_->lanes.cells.begin();
-    std::uint32_t* const cursors = matrix_->lanes.cursors.begin();
-    const std::uint32_t stride = stride_;
-    const std::uint32_t cell_count = LaneMatrix::kMaxRowCount * stride;
-    const Words origins = broadcast_word(-origin_);
-    Words words[kChunkSize / kWidth];
-    std::array<std::uint32_t, kChunkSize> indices;
-    for (const Packet* packets = arrivals.begin(); packets < end;) {
-      std::size_t count = 0;
-      for (; count < kChunkSize && packets < end; count += kWidth, packets += kWidth) {
-        for (std::uint32_t index = 0; index < kWidth; index += kCacheLineSize / sizeof(Packet)) {
-          prefetch_ahead(packets + index);
-        }
-        unsigned invalid_packets = encode_packets(packets, origins, words[count / kWidth]);
-        if (invalid_packets != 0 || packets + kWidth > end) [[unlikely]] {
-          find_irregular_cells({packets, end}, invalid_packets, &indices[count]);
-          continue;
-        }
-#pragma GCC unroll 8
-        for (std::uint32_t offset = 0; offset < kWidth; ++offset) {
-          std::uint32_t& cursor = cursors[PortLanes::get_lane(packets[offset])];
-          const std::uint32_t index = cursor;
-          indices[count + offset] = index;
-          if (index < cell_count) [[likely]] {
-            cursor = index + stride;
-            prefetch_line(cells + index);
-          } else {
-            indices[count + offset] = cell_count;
-            reject_packet(packets[offset]);
-          }
-        }
+  // Fills `rows_` with the group's held and new data packets, in order.
+  SPRAY_KERNEL_INLINE void load_data_rows(const Group& group, std::size_t held_count,
+                                          bool has_arrivals) {
+    Words* const rows = rows_;
+    const Words* const held_rows = std::exchange(old_row_, old_row_ + held_count);
+    std::int64_t* cells = &matrix_->lanes.cells[group.first_port];
+    const std::size_t stride = stride_;
+    const Words changes = word_changes_;
+    clear_rows(rows, group.data_row_count, std::exchange(used_row_count_, group.data_row_count));
+    if (!has_arrivals) {
+      for (std::size_t row = 0; row < held_count; ++row) {
+        prefetch_ahead(held_rows + row);
+        rows[row] = add_if(is_packet(held_rows[row]), held_rows[row], changes);
       }
-      asm("" : "+m"(words), "+m"(indices));  // Or GCC would keep them in registers.
-      for (std::size_t first = 0; first < count; first += kWidth) {
-#pragma GCC unroll 8
-        for (std::uint32_t offset = 0; offset < kWidth; ++offset) {
-          cells[indices[first + offset]] = words[first / kWidth][offset];
-        }
-      }
+      return;
     }
-    cells[cell_count] = packet_word::kPadding;
-    arrivals.clear();
-  }
-
-  // Sets kWidth `indices`.
-  [[gnu::noinline]] void find_irregular_cells(std::span<const Packet> packets,
-                                              unsigned invalid_packets, std::uint32_t* indices) {
-    const std::uint32_t cell_count = LaneMatrix::kMaxRowCount * stride_;
-    std::fill_n(indices, kWidth, cell_count);
-    for (std::uint32_t offset = 0; offset < kWidth && offset < packets.size(); ++offset) {
-      std::uint32_t& cursor = matrix_->lanes.cursors[PortLanes::get_lane(packets[offset])];
-      if ((invalid_packets >> offset & 1) == 0 && cursor < cell_count) {
-        indices[offset] = std::exchange(cursor, cursor + stride_);
-      } else {
-        reject_packet(packets[offset]);
-      }
+    for (std::size_t row = 0; row < held_count; ++row, cells += stride) {
+      prefetch_ahead(held_rows + row);
+      prefetch_ahead(cells, kCacheLineSize);
+      Words& cell = *reinterpret_cast<Words*>(cells);
+      rows[row] = select_words(is_packet(held_rows[row]), held_rows[row] + changes, cell);
+      cell = broadcast_word(packet_word::kPadding);
     }
+    take_rows(cells, stride, group.data_row_count - held_count, rows + held_count);
+    // No new packet precedes one that arrived before the last horizon.
+    std::uint32_t sorted_count = 0;
+    while (sorted_count + 4 <= held_count &&
+           get_bits(is_less(get_times(held_rows[sorted_count + 3]), horizons_)) == kAllLanes) {
+      sorted_count += 4;
+    }
+    sort_columns(rows + sorted_count, group.data_row_count - sorted_count);
   }
 
   // Replaces the words of `lanes` in `row_count` vectors, `stride` words apart, by padding.
@@ -229,16 +216,19 @@ class PortKernel {
   SPRAY_KERNEL_INLINE void run_group(std::uint32_t index) {
     Group group;
     group.first_port = kWidth * index;
-    std::int64_t* const data_cells = matrix_->lanes.cells.begin() + group.first_port;
-    std::int64_t* const control_cells = data_cells + kWidth * group_count_;
+    std::int64_t* const control_cells = &matrix_->lanes.cells[kWidth * (group_count_ + index)];
     const Words cursors = load_words(&matrix_->lanes.cursors[2 * group.first_port]);
     const std::uint64_t max_cursors = reduce_max_halves(cursors);
-    group.data_row_count = static_cast<std::uint32_t>(max_cursors >> 32) / stride_;
-    group.control_row_count = static_cast<std::uint32_t>(max_cursors) / stride_;
-    run_.held->row_counts[index] = {};
+    group.data_row_count = matrix_->lanes.get_row(static_cast<std::uint32_t>(max_cursors >> 32));
+    group.control_row_count = matrix_->lanes.get_row(static_cast<std::uint32_t>(max_cursors));
     if (group.data_row_count + group.control_row_count == 0) {
       return;
     }
+    run_.prefetch_queue->load_lines<CacheLevel::kL2, kWidth>();
+    load_data_rows(
+        group, run_.held->row_counts[index],
+        get_bits(is_equal(shift_right(cursors, 32),
+                          load_half_words(&run_.held->cursors[group.first_port]))) != kAllLanes);
 
     const std::span<Port> ports = run_.ports.subspan(
         group.first_port, std::min<std::size_t>(kWidth, run_.ports.size() - group.first_port));
@@ -247,6 +237,8 @@ class PortKernel {
     if (ports.size() < kWidth) [[unlikely]] {
       std::ranges::copy(ports, states = padded_ports.data());
     }
+    prefetch_ahead(states, sizeof(padded_ports));
+    prefetch_ahead(states, sizeof(padded_ports) + kCacheLineSize);
     const WordPairs old_states = load_pairs(states);
     const Words idle_times = old_states.first - origin_times_;
     group.idle_times = select_words(is_less(idle_times, Words{}), Words{}, idle_times);
@@ -257,21 +249,19 @@ class PortKernel {
             is_less(broadcast_word(packet_word::kEndTime), idle_times) |
             is_less(broadcast_word((max_control_count_ + 1) * stride_ - 1), cursors & UINT32_MAX));
     if (rejected_lanes != 0) [[unlikely]] {
-      reject_words(data_cells, stride_, group.data_row_count, rejected_lanes,
-                   2 * group.first_port + 1);
+      reject_words(reinterpret_cast<std::int64_t*>(rows_), kWidth, group.data_row_count,
+                   rejected_lanes, 2 * group.first_port + 1);
       reject_words(control_cells, stride_, group.control_row_count, rejected_lanes,
                    2 * group.first_port);
       group.control_row_count = std::min(group.control_row_count, kMaxControlCount);
       group.idle_times = select_words(make_mask(rejected_lanes), Words{}, group.idle_times);
     }
 
-    const std::uint32_t sorted_count = take_rows(data_cells, stride_, group.data_row_count, rows_);
-    sort_columns(rows_ + sorted_count, group.data_row_count - sorted_count);
     set_links(group);
+    run_.prefetch_queue->load_lines<CacheLevel::kL2, kWidth>();
     rejected_lanes |= group.control_row_count <= 4   ? send_packets<4>(group, control_cells)
                       : group.control_row_count <= 8 ? send_packets<8>(group, control_cells)
                                                      : send_packets<16>(group, control_cells);
-    clear_rows(rows_, group.data_row_count);
     store_pairs(states, kAllLanes,
                 {select_words(make_mask(rejected_lanes), old_states.first,
                               group.idle_times + origin_times_),
@@ -305,6 +295,7 @@ class PortKernel {
 #pragma GCC unroll 16
     for (int row = 0; row < kControlCount; ++row) {
       Words& cell = *reinterpret_cast<Words*>(control_cells + row * std::size_t{stride_});
+      prefetch_ahead(&cell, kCacheLineSize);
       group.control_rows[row] = cell;
       cell = broadcast_word(packet_word::kPadding);
     }
@@ -324,61 +315,70 @@ class PortKernel {
   // has changed.
   template <int kControlCount>
   SPRAY_KERNEL_INLINE unsigned try_send_packets(Group& group) {
-    const Words horizons = broadcast_word(packet_word::kHorizonTime);
     Words controls[kControlCount];
     Mask failed_lanes{};
 #pragma GCC unroll 16
     for (int row = 0; row < kControlCount; ++row) {
       controls[row] = group.control_rows[row];
       if (row != 0) {
-        failed_lanes = failed_lanes |
-                       is_packet(controls[row]) & have_equal_keys(controls[row - 1], controls[row]);
+        failed_lanes = failed_lanes | (is_packet(controls[row]) &
+                                       have_equal_keys(controls[row - 1], controls[row]));
       }
     }
     Words idle_times = group.idle_times;
-    Words sent_counts{};
     Words start_times[LaneMatrix::kMaxRowCount + 1];
     const Words* const rows = rows_;
-    const Words* const peak_rows = rows + max_data_count_;
-    PrefetchQueue& prefetch_queue = *run_.prefetch_queue;
     std::size_t step_count = 0;
     for (;; ++step_count) {
-      prefetch_queue.load_lines<CacheLevel::kL2, kWidth / 2>();
       const Words times = send_control_packets(controls, get_times(rows[step_count]), idle_times);
       start_times[step_count] = times;
-      failed_lanes =
-          failed_lanes | is_less(get_times(peak_rows[step_count]), min_halves(times + 1, horizons));
-      const Mask is_sent = is_less(times, horizons);
+      const Mask is_sent = is_less(times, horizons_);
       if (get_bits(is_sent) == 0) {
         break;
       }
-      failed_lanes =
-          failed_lanes | (is_sent & have_equal_keys(rows[step_count], rows[step_count + 1]));
       idle_times = select_words(is_sent, times + data_durations_, idle_times);
-      sent_counts = add_if(is_sent, sent_counts, broadcast_word(1));
     }
+
+    run_.prefetch_queue->load_lines<CacheLevel::kL2, kWidth>();
+    Departures departures{group.output->reserve_tail(kWidth * (step_count + kControlCount))};
+    Words sent_counts{};
+    for (std::size_t step = 0; step < step_count; ++step) {
+      const Words* const row = rows + step;
+      const Words times = start_times[step];
+      const Mask is_sent = is_less(times, horizons_);
+      failed_lanes = failed_lanes | (is_sent & is_less(row[0] ^ row[1], key_units_));
+      sent_counts = add_if(is_sent, sent_counts, broadcast_word(1));
+      Words flags = *row << (kFlagsShift - packet_word::kMarkShift) & marks_;
+      if (get_bits(is_less(times, get_times(row[short_queue_count_]))) != kAllLanes) {
+        failed_lanes =
+            failed_lanes | (is_sent & is_less(get_times(row[max_data_count_]), times + 1));
+        flags = select_words(is_less(times, get_times(find_markers(row))), flags, marks_);
+      }
+      store_departures(group, get_bits(is_sent), *row, times, data_durations_,
+                       flags | full_size_flags_, departures);
+    }
+    failed_lanes = failed_lanes |
+                   is_less(get_times(gather_words(rows + max_data_count_, sent_counts)), horizons_);
     if (get_bits(failed_lanes) != 0) [[unlikely]] {
       return get_bits(failed_lanes);
     }
 
-    Departures departures{group.output->reserve_tail(kWidth * (step_count + kControlCount))};
-    for (std::size_t step = 0; step < step_count; ++step) {
-      store_departures(group, get_bits(is_less(start_times[step], horizons)), rows[step],
-                       start_times[step], data_durations_,
-                       get_data_flags(rows + step, start_times[step]), departures);
-    }
 #pragma GCC unroll 16
-    for (Words& words : controls) {
-      const Mask is_sent = is_less(words, Words{});
-      store_departures(group, get_bits(is_sent), words,
-                       get_times(words & ~kSentFlag) - control_durations_, control_durations_,
-                       broadcast_word(std::int64_t{PacketFlags::kControl} << kFlagsShift),
-                       departures);
-      words = select_words(is_sent, broadcast_word(packet_word::kPadding), words);
+    for (int row = kControlCount - 1; row >= 0; --row) {
+      const Mask is_sent = is_less(controls[row], Words{});
+      if (row < kControlCount - 3 && get_bits(is_sent) == 0) {
+        break;
+      }
+      store_departures(group, get_bits(is_sent), controls[row],
+                       get_times(controls[row]) - sent_time_offsets_, control_durations_,
+                       control_flags_, departures);
+      controls[row] = select_words(is_sent, broadcast_word(packet_word::kPadding), controls[row]);
     }
+    run_.prefetch_queue->load_lines<CacheLevel::kL2, kWidth>();
     commit_departures(*group.output, departures);
-    group.idle_times = max_halves(idle_times, horizons);
-    hold_packets(group, controls, sent_counts);
+    group.idle_times = max_halves(idle_times, horizons_);
+    hold_control_packets(group, controls);
+    record_first_packets(group, min_words(controls[0], hold_data_packets(group, sent_counts)));
     return 0;
   }
 
@@ -387,44 +387,34 @@ class PortKernel {
   template <int kControlCount>
   SPRAY_KERNEL_INLINE Words send_control_packets(Words (&controls)[kControlCount], Words data_times,
                                                  Words& idle_times) const {
-    const Words horizons = broadcast_word(packet_word::kHorizonTime);
     Words control_times = max_halves(idle_times, get_times(controls[0]));
     Words start_times = max_halves(idle_times, data_times);
-    Mask is_due = is_less(control_times, min_halves(start_times + 1, horizons));
+    Mask is_later = is_less(min_halves(start_times, last_times_), control_times);
     // The first iteration is unconditional, since a branch on it would be unpredictable.
     do {
-      const Words end_times = control_times + control_durations_;
-      idle_times = select_words(is_due, end_times, idle_times);
-      const Words sent_words = (controls[0] & ((std::int64_t{1} << packet_word::kTimeShift) - 1)) |
-                               end_times << packet_word::kTimeShift | kSentFlag;
+      idle_times = select_words(is_later, idle_times, control_times + control_durations_);
+      const Words sent_words =
+          (controls[0] & low_bit_masks_) |
+          shift_left(control_times + sent_time_offsets_, packet_word::kTimeShift);
 #pragma GCC unroll 16
       for (int row = 0; row + 1 < kControlCount; ++row) {
-        controls[row] = select_words(is_due, controls[row + 1], controls[row]);
+        controls[row] = select_words(is_later, controls[row], controls[row + 1]);
       }
-      controls[kControlCount - 1] = select_words(is_due, sent_words, controls[kControlCount - 1]);
+      controls[kControlCount - 1] = select_words(is_later, controls[kControlCount - 1], sent_words);
       control_times = max_halves(idle_times, get_times(controls[0]));
       start_times = max_halves(idle_times, data_times);
-      is_due = is_less(control_times, min_halves(start_times + 1, horizons));
-    } while (__builtin_expect(get_bits(is_due) != 0, 0));
+      is_later = is_less(min_halves(start_times, last_times_), control_times);
+    } while (__builtin_expect(get_bits(is_later) != kAllLanes, 0));
     return start_times;
   }
 
-  // In their position in PacketWords::fields.
-  SPRAY_KERNEL_INLINE Words get_data_flags(const Words* row, Words start_times) const {
-    constexpr std::int64_t kMark = std::int64_t{PacketFlags::kEcn} << kFlagsShift;
-    const Words flags =
-        (*row << (kFlagsShift - packet_word::kMarkShift) & kMark) | kMark * PacketFlags::kFullSize;
-    // The first level has the lowest threshold.
-    if (get_bits(is_less(start_times, get_times(row[marker_distances_[0]]))) == kAllLanes) {
-      return flags;
-    }
+  // The packets whose arrival by the start of those in `row` gives these an ECN mark.
+  SPRAY_KERNEL_INLINE Words find_markers(const Words* row) const {
     const Words keys = add_wrapping(shift_right(*row, packet_word::kKeyShift), origins_);
-    const Words markers =
-        gather_by_table(row, marker_distances_, multiply_wrapping(keys, ecn_multipliers_));
-    return select_words(is_less(start_times, get_times(markers)), flags,
-                        broadcast_word(kMark * (PacketFlags::kFullSize | PacketFlags::kEcn)));
+    return gather_by_table(row, marker_distances_, multiply_wrapping(keys, ecn_multipliers_));
   }
 
+  // `flags` are in their position in PacketWords::fields.
   SPRAY_KERNEL_INLINE void store_departures(const Group& group, unsigned lanes, Words words,
                                             Words start_times, Words durations, Words flags,
                                             Departures& departures) const {
@@ -433,19 +423,16 @@ class PortKernel {
     for (std::uint32_t index = 0; index < kWidth; index += kCacheLineSize / sizeof(Packet)) {
       prefetch_ahead(departures.end + index, 8 * kCacheLineSize);
     }
-    store_pairs(departures.end, lanes,
-                {add_wrapping(keys, group.key_offsets),
-                 (words & packet_word::kStripeMask) | flags | group.fields});
+    store_pairs(
+        departures.end, lanes,
+        {add_wrapping(keys, group.key_offsets), (words & stripe_masks_) | flags | group.fields});
     departures.end += std::popcount(lanes);
     if (run_.loss_offsets != nullptr) {
-      // mix_bits without its last step, which changes none of the 31 highest bits.
       Words draws = add_wrapping(start_times, group.loss_offsets);
-      draws = multiply_wrapping(draws ^ shift_right(draws, 30), broadcast_word(kMixFactors[0]));
-      draws = multiply_wrapping(draws ^ shift_right(draws, 27), broadcast_word(kMixFactors[1]));
+      draws = multiply_wrapping(draws ^ shift_right(draws, 30), mix_factors_[0]);
+      draws = multiply_wrapping(draws ^ shift_right(draws, 27), mix_factors_[1]);
       departures.lossy_lanes |=
-          lanes &
-          get_bits(is_less(shift_right(draws, 33),
-                           broadcast_word((run_.background_loss.get_max_draw() >> 33) + 1)));
+          lanes & get_bits(is_less(shift_right(draws, kDrawShift), max_draws_));
     }
   }
 
@@ -458,29 +445,48 @@ class PortKernel {
   }
 
   template <int kControlCount>
-  SPRAY_KERNEL_INLINE void hold_packets(const Group& group, const Words (&controls)[kControlCount],
-                                        Words sent_counts) {
-    HeldRows& held = *run_.held;
-    auto* const control_rows = reinterpret_cast<Words*>(
-        held.words.reserve_tail(kWidth * (group.data_row_count + kControlCount + 1)));
-    std::uint32_t control_count = 0;
+  SPRAY_KERNEL_INLINE void hold_control_packets(const Group& group,
+                                                const Words (&controls)[kControlCount]) {
+    Buffer<Packet>& held = *run_.held_control_packets;
+    Packet* end = held.reserve_tail(kWidth * kControlCount);
 #pragma GCC unroll 16
     for (int row = 0; row < kControlCount; ++row) {
-      control_rows[row] = controls[row];
-      control_count += get_bits(is_packet(controls[row])) != 0 ? 1 : 0;
+      const unsigned lanes = get_bits(is_packet(controls[row]));
+      if (row != 0 && lanes == 0) {
+        break;
+      }
+      store_pairs(end, lanes,
+                  {add_wrapping(shift_right(controls[row], packet_word::kKeyShift), origins_),
+                   (controls[row] & stripe_masks_) | control_flags_ | group.fields});
+      end += std::popcount(lanes);
     }
-    Words* const data_rows = control_rows + control_count;
-    const Words* const rows = rows_;
-    std::size_t data_count = 0;
-    while (get_bits(is_packet(data_rows[data_count] =
-                                  gather_words(rows + data_count, sent_counts))) != 0) {
-      ++data_count;
-    }
-    held.words.set_end(reinterpret_cast<std::int64_t*>(data_rows + data_count));
-    held.row_counts[group.first_port / kWidth] = {static_cast<std::uint8_t>(control_count),
-                                                  static_cast<std::uint8_t>(data_count)};
+    held.set_end(end);
+  }
 
-    const Words first_words = min_words(controls[0], data_rows[0]);
+  // Returns the first held row.
+  SPRAY_KERNEL_INLINE Words hold_data_packets(const Group& group, Words sent_counts) {
+    HeldRows& held = *run_.held;
+    auto* const held_rows =
+        reinterpret_cast<Words*>(held.words.reserve_tail(kWidth * (group.data_row_count + 1)));
+    const Words* const rows = rows_;
+    const Words strides = broadcast_word(stride_);
+    Words cursors = make_indices() + group.first_port;
+    std::size_t row_count = 0;
+    for (;; ++row_count) {
+      held_rows[row_count] = gather_words(rows + row_count, sent_counts);
+      const Mask has_packet = is_packet(held_rows[row_count]);
+      if (get_bits(has_packet) == 0) {
+        break;
+      }
+      cursors = add_if(has_packet, cursors, strides);
+    }
+    held.words.set_end(reinterpret_cast<std::int64_t*>(held_rows + row_count));
+    held.row_counts[group.first_port / kWidth] = static_cast<std::uint8_t>(row_count);
+    store_half_words(&held.cursors[group.first_port], cursors);
+    return held_rows[0];
+  }
+
+  SPRAY_KERNEL_INLINE void record_first_packets(const Group& group, Words first_words) {
     const Words arrival_times =
         select_words(is_packet(first_words), get_times(first_words), broadcast_word(INT32_MAX));
     first_arrivals_ = min_halves(first_arrivals_, arrival_times);
@@ -491,8 +497,11 @@ class PortKernel {
   PortMatrix::Run run_;
   std::uint32_t group_count_;
   std::uint32_t stride_;
-  std::uint32_t max_data_count_;
+  std::size_t max_data_count_;
   std::uint32_t max_control_count_;
+  std::size_t short_queue_count_;   // A shorter queue causes neither a mark nor a new peak.
+  std::size_t used_row_count_ = 0;  // Of `rows_`; the others are padding.
+  const Words* old_row_ = nullptr;  // The next of PortMatrix::old_words.
   OrderKey origin_;
   OrderKey min_key_offset_;
   Words* rows_;
@@ -503,6 +512,20 @@ class PortKernel {
   Words ecn_multipliers_;
   Words data_durations_;
   Words control_durations_;
+  // A sent control packet has its start time plus this, which sets the sign bit of its word.
+  Words sent_time_offsets_;
+  Words word_changes_;  // From the origin of the held rows to this run's.
+  Words max_draws_;
+  // Constants that GCC would build from integers in each step, where a member is a memory operand.
+  Words horizons_;
+  Words last_times_;
+  Words key_units_;
+  Words low_bit_masks_;
+  Words stripe_masks_;
+  Words marks_;
+  Words full_size_flags_;
+  Words control_flags_;
+  Words mix_factors_[kMixFactors.size()];
   Words first_arrivals_;  // Of the held packets, like the next one. INT32_MAX for none.
   Words next_event_times_;
 };

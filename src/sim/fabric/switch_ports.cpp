@@ -53,7 +53,7 @@ void SwitchPorts::run_until(Picoseconds horizon, TimeRange range, Buffer<Packet>
     release_held_rows(arrivals);
     run_lanes(run, range, arrivals);
   }
-  if (held_rows_.empty() && held_.get_packets().empty()) {
+  if (held_rows_.empty() && unsorted_.empty() && held_.get_packets().empty()) {
     next_event_time_ = kNever;
   } else if (next_event_time_ - horizon >= horizon - range.begin) {
     // The next run would be skipped, but an arrival at a busy port can change the counters.
@@ -115,6 +115,7 @@ void SwitchPorts::run_matrix(const Run& run, Buffer<Packet>& arrivals) {
                         .loss_offsets = loss_offsets_.empty() ? nullptr : loss_offsets_.data(),
                         .background_loss = run.workspace->background_loss,
                         .held = &held_rows_,
+                        .held_control_packets = &unsorted_,
                         .arrivals = &arrivals,
                         .outputs = run.outputs,
                         .prefetch_queue = &run.workspace->prefetch_queue});

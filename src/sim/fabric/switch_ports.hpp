@@ -62,9 +62,11 @@ class SwitchPorts {
       queue.add_elements(cable_delays_);
       queue.add_elements(ports_);
       queue.add_elements(held_rows_.words);
-      queue.add_elements(held_rows_.row_counts);
+      queue.add_elements(held_rows_.cursors);
+      queue.add_elements(unsorted_);
       queue.add_elements(held_.get_packets());
-      queue.add_elements(held_.get_segments());
+      prefetch_line(held_.get_segments().data());
+      prefetch_line(held_rows_.row_counts.begin());
     }
   }
 

@@ -5,9 +5,11 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <numeric>
 #include <utility>
 
 #include "base/error.hpp"
+#include "sim/fabric/matrix_sort.hpp"
 #include "sim/fabric/port_matrix.hpp"
 #include "sim/fabric/word_vector.hpp"
 
@@ -18,6 +20,9 @@ namespace spray::fabric::avx2 {
 namespace {
 #define SPRAY_KERNEL_TARGET SPRAY_TARGET_AVX2
 #include "sim/fabric/column_sort_kernel.hpp"
+#include "sim/fabric/scatter_kernel.hpp"
+// The next ones need those above.
+#include "sim/fabric/lane_sort_kernel.hpp"
 #include "sim/fabric/port_matrix_kernel.hpp"
 #undef SPRAY_KERNEL_TARGET
 }  // namespace
@@ -27,6 +32,9 @@ namespace spray::fabric::avx512 {
 namespace {
 #define SPRAY_KERNEL_TARGET SPRAY_TARGET_AVX512
 #include "sim/fabric/column_sort_kernel.hpp"
+#include "sim/fabric/scatter_kernel.hpp"
+// The next ones need those above.
+#include "sim/fabric/lane_sort_kernel.hpp"
 #include "sim/fabric/port_matrix_kernel.hpp"
 #undef SPRAY_KERNEL_TARGET
 }  // namespace
@@ -48,6 +56,16 @@ Picoseconds PortMatrix::run_ports([[maybe_unused]] const Run& run) {
                                                                  : avx2::run_ports(*this, run);
 #else
   SPRAY_CHECK(false);
+#endif
+}
+
+bool try_sort_in_matrix([[maybe_unused]] InstructionSet instruction_set,
+                        [[maybe_unused]] const MatrixSort& sort) {
+#if defined(SPRAY_TARGET_AVX512)
+  return instruction_set == InstructionSet::kAvx512 ? avx512::try_sort_in_matrix(sort)
+                                                    : avx2::try_sort_in_matrix(sort);
+#else
+  return false;
 #endif
 }
 

@@ -39,6 +39,12 @@ SPRAY_INLINE_AVX2 Words load_words(const void* address) {
 SPRAY_INLINE_AVX2 Words load_half_words(const std::uint32_t* address) {
   return _mm256_cvtepu32_epi64(_mm_loadu_si128(reinterpret_cast<const __m128i*>(address)));
 }
+// Stores the lower halves.
+SPRAY_INLINE_AVX2 void store_half_words(std::uint32_t* address, Words words) {
+  _mm_storeu_si128(reinterpret_cast<__m128i*>(address),
+                   _mm256_castsi256_si128(_mm256_permutevar8x32_epi32(
+                       words, _mm256_setr_epi32(0, 2, 4, 6, 0, 2, 4, 6))));
+}
 
 // GCC would rewrite the intrinsic's comparison with a constant as two instructions.
 SPRAY_INLINE_AVX2 Mask is_less(Words left, Words right) {
@@ -73,6 +79,10 @@ SPRAY_INLINE_AVX2 Words min_halves(Words left, Words right) {
 }
 SPRAY_INLINE_AVX2 Words max_halves(Words left, Words right) {
   return _mm256_max_epi32(left, right);
+}
+// Of the lower halves.
+SPRAY_INLINE_AVX2 Words multiply_halves(Words left, Words right) {
+  return _mm256_mul_epu32(left, right);
 }
 // The result of max_halves over all words.
 SPRAY_INLINE_AVX2 std::uint64_t reduce_max_halves(Words words) {
@@ -148,6 +158,9 @@ SPRAY_INLINE_AVX512 Words load_words(const void* address) { return _mm512_loadu_
 SPRAY_INLINE_AVX512 Words load_half_words(const std::uint32_t* address) {
   return _mm512_cvtepu32_epi64(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(address)));
 }
+SPRAY_INLINE_AVX512 void store_half_words(std::uint32_t* address, Words words) {
+  _mm256_storeu_si256(reinterpret_cast<__m256i*>(address), _mm512_cvtepi64_epi32(words));
+}
 
 SPRAY_INLINE_AVX512 Mask is_less(Words left, Words right) {
   return _mm512_cmplt_epi64_mask(left, right);
@@ -174,6 +187,9 @@ SPRAY_INLINE_AVX512 Words min_halves(Words left, Words right) {
 }
 SPRAY_INLINE_AVX512 Words max_halves(Words left, Words right) {
   return _mm512_max_epi32(left, right);
+}
+SPRAY_INLINE_AVX512 Words multiply_halves(Words left, Words right) {
+  return _mm512_mul_epu32(left, right);
 }
 SPRAY_INLINE_AVX512 std::uint64_t reduce_max_halves(Words words) {
   return avx2::reduce_max_halves(
