@@ -1,1 +1,1 @@
-spray_add_sequential_test(fabric spray_fabric)
+spray_add_sequential_test(fabric spray_fabric spray_scenario)
