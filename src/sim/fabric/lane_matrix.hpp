@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "sim/fabric/buffer.hpp"
@@ -24,7 +25,9 @@ struct LaneMatrix {
     cursors.resize(stride + 1);
     row_scale = (std::uint64_t{1} << kRowScaleShift) / stride + 1;
     extend_padding(cells, (kMaxRowCount + kSpareRowCount) * stride);
-    extend_padding(group_rows, (kMaxRowCount + kMaxRowDistance) * kMaxWidth);
+    for (Buffer<std::int64_t>& rows : group_rows) {
+      extend_padding(rows, (kMaxRowCount + kMaxRowDistance) * kMaxWidth);
+    }
   }
 
   // `index` / `stride`.
@@ -35,8 +38,8 @@ struct LaneMatrix {
   std::uint64_t row_scale = 0;
   std::uint32_t stride = 0;  // Words in a row of `cells`.
   Buffer<std::int64_t> cells;
-  Buffer<std::uint32_t> cursors;    // By lane: the index of its next cell.
-  Buffer<std::int64_t> group_rows;  // Of the vector of lanes that is being processed.
+  Buffer<std::uint32_t> cursors;                   // By lane: the index of its next cell.
+  std::array<Buffer<std::int64_t>, 2> group_rows;  // Of the vectors of lanes that are in progress.
 
  private:
   static constexpr int kRowScaleShift = 40;

@@ -19,11 +19,7 @@
 namespace spray::fabric::avx2 {
 namespace {
 #define SPRAY_KERNEL_TARGET SPRAY_TARGET_AVX2
-#include "sim/fabric/column_sort_kernel.hpp"
-#include "sim/fabric/scatter_kernel.hpp"
-// The next ones need those above.
-#include "sim/fabric/lane_sort_kernel.hpp"
-#include "sim/fabric/port_matrix_kernel.hpp"
+#include "sim/fabric/kernels/all.hpp"
 #undef SPRAY_KERNEL_TARGET
 }  // namespace
 }  // namespace spray::fabric::avx2
@@ -31,11 +27,7 @@ namespace {
 namespace spray::fabric::avx512 {
 namespace {
 #define SPRAY_KERNEL_TARGET SPRAY_TARGET_AVX512
-#include "sim/fabric/column_sort_kernel.hpp"
-#include "sim/fabric/scatter_kernel.hpp"
-// The next ones need those above.
-#include "sim/fabric/lane_sort_kernel.hpp"
-#include "sim/fabric/port_matrix_kernel.hpp"
+#include "sim/fabric/kernels/all.hpp"
 #undef SPRAY_KERNEL_TARGET
 }  // namespace
 }  // namespace spray::fabric::avx512

@@ -80,6 +80,29 @@ SPRAY_INLINE_AVX2 Words min_halves(Words left, Words right) {
 SPRAY_INLINE_AVX2 Words max_halves(Words left, Words right) {
   return _mm256_max_epi32(left, right);
 }
+// One truth value for each half. Its bits are inverted, since AVX2 can only test for "greater".
+struct HalfMask {
+  Words is_false;
+};
+SPRAY_INLINE_AVX2 HalfMask is_half_at_most(Words left, Words right) {
+  HalfMask mask;
+  asm("vpcmpgtd %2, %1, %0" : "=x"(mask.is_false) : "x"(left), "xm"(right));
+  return mask;
+}
+SPRAY_INLINE_AVX2 bool has_true_half(HalfMask mask) {
+  return _mm256_movemask_ps(_mm256_castsi256_ps(mask.is_false)) != UINT8_MAX;
+}
+SPRAY_INLINE_AVX2 Words select_halves(HalfMask mask, Words if_true, Words if_false) {
+  return if_true ^ ((if_true ^ if_false) & mask.is_false);
+}
+// Where `mask` is false, the result is `left`, which must not be negative.
+SPRAY_INLINE_AVX2 Words max_halves_if(HalfMask mask, Words left, Words right) {
+  return max_halves(left, _mm256_andnot_si256(mask.is_false, right));
+}
+// The lower halves of `lower` and the upper halves of `upper`.
+SPRAY_INLINE_AVX2 Words merge_halves(Words lower, Words upper) {
+  return _mm256_blend_epi32(lower, upper, 0xaa);
+}
 // Of the lower halves.
 SPRAY_INLINE_AVX2 Words multiply_halves(Words left, Words right) {
   return _mm256_mul_epu32(left, right);
@@ -187,6 +210,20 @@ SPRAY_INLINE_AVX512 Words min_halves(Words left, Words right) {
 }
 SPRAY_INLINE_AVX512 Words max_halves(Words left, Words right) {
   return _mm512_max_epi32(left, right);
+}
+using HalfMask = __mmask16;
+SPRAY_INLINE_AVX512 HalfMask is_half_at_most(Words left, Words right) {
+  return _mm512_cmple_epi32_mask(left, right);
+}
+SPRAY_INLINE_AVX512 bool has_true_half(HalfMask mask) { return mask != 0; }
+SPRAY_INLINE_AVX512 Words select_halves(HalfMask mask, Words if_true, Words if_false) {
+  return _mm512_mask_mov_epi32(if_false, mask, if_true);
+}
+SPRAY_INLINE_AVX512 Words max_halves_if(HalfMask mask, Words left, Words right) {
+  return _mm512_mask_max_epi32(left, mask, left, right);
+}
+SPRAY_INLINE_AVX512 Words merge_halves(Words lower, Words upper) {
+  return select_halves(0xaaaa, upper, lower);
 }
 SPRAY_INLINE_AVX512 Words multiply_halves(Words left, Words right) {
   return _mm512_mul_epu32(left, right);

@@ -48,7 +48,8 @@ void draw_arrivals(const Traffic& traffic, Picoseconds begin, std::mt19937_64& r
                    Buffer<Packet>& arrivals) {
   // The load of a run varies from none to twice the mean.
   const double mean_count = traffic.data_count + traffic.control_count;
-  const auto count = static_cast<int>(kPortCount * mean_count * 0.25 * (random() % 9));
+  const auto count =
+      static_cast<int>(kPortCount * mean_count * static_cast<double>(random() % 9) / 4);
   for (int index = 0; index < count; ++index) {
     const auto step_count =
         static_cast<std::uint64_t>((traffic.period + traffic.spread) / traffic.time_step);

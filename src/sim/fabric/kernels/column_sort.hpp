@@ -22,6 +22,10 @@ SPRAY_KERNEL_INLINE Words multiply_wrapping(Words left, Words right) {
                                  reinterpret_cast<UnsignedWords>(right));
 }
 
+SPRAY_KERNEL_INLINE Words get_times(Words words) {
+  return shift_right(words, packet_word::kTimeShift);
+}
+
 SPRAY_KERNEL_INLINE Mask is_packet(Words words) {
   return is_less(words, broadcast_word(packet_word::kPadding));
 }

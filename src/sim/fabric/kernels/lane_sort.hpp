@@ -66,7 +66,7 @@ SPRAY_KERNEL_INLINE Packet* write_lane(const MatrixSort& sort, const Words* rows
   scatter_packets(*sort.packets, packet_word::get_origin(sort.range.begin + sort.range.duration),
                   NicLaneFormat{broadcast_word(sort.layout.plane_stride), &has_rejections}, matrix);
 
-  auto* const rows = reinterpret_cast<Words*>(matrix.group_rows.begin());
+  auto* const rows = reinterpret_cast<Words*>(matrix.group_rows[0].begin());
   Packet* position = sort.output;
   for (std::uint32_t first_lane = 0; first_lane < sort.layout.lane_count; first_lane += kWidth) {
     const std::uint32_t row_count = matrix.get_row(static_cast<std::uint32_t>(
