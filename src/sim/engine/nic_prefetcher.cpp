@@ -1,5 +1,7 @@
 #include "sim/engine/nic_prefetcher.hpp"
 
+#include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/prefetch.hpp"
@@ -11,28 +13,31 @@ void NicPrefetcher::list_stripes(const NicTask& task, const fabric::StripeTable&
   // Other leaves and earlier intervals have used the same indexes.
   constexpr std::uint32_t kEpochStep = 0x9e3779b1;
   const std::uint32_t epoch = epoch_ += kEpochStep;
-  first_members_.resize(task.arrival_count);
-  const fabric::Packet** first_member = first_members_.begin();
-#pragma GCC unroll 2
-  for (const fabric::Packet& packet : task.get_arrivals()) {
-    const std::uint32_t tag = packet.stripe + epoch;
-    *first_member = &packet;
-    first_member += std::exchange(recent_stripes_[tag % kRecentStripeCount], tag) != tag ? 1 : 0;
-  }
-  first_members_.set_end(first_member);
-
-  lists.data.resize(first_members_.size());
-  lists.control.resize(first_members_.size());
+  lists.data.resize(task.arrival_count);
+  lists.control.resize(task.arrival_count);
   std::uint32_t* data = lists.data.begin();
   std::uint32_t* control = lists.control.begin();
-  for (const fabric::Packet* packet : first_members_) {
-    const std::uint32_t stripe = packet->stripe;
-    const std::size_t is_control = packet->flags / fabric::PacketFlags::kControl % 2;
-    prefetch_line<CacheLevel::kL2>(&stripes.get_stripe(stripe));
-    *data = stripe;
-    *control = stripe;
-    data += 1 - is_control;
-    control += is_control;
+  for (std::span<const fabric::Packet> packets = task.get_arrivals(); !packets.empty();) {
+    const auto chunk = packets.first(std::min<std::size_t>(packets.size(), 64));
+    packets = packets.subspan(chunk.size());
+    // Bit 0 is the last packet. With a list, each load would wait for the previous store's address.
+    std::uint64_t first_members = 0;
+#pragma GCC unroll 2
+    for (const fabric::Packet& packet : chunk) {
+      const std::uint32_t tag = packet.stripe + epoch;
+      const bool is_first = std::exchange(recent_stripes_[tag % kRecentStripeCount], tag) != tag;
+      first_members = 2 * first_members + (is_first ? 1 : 0);
+    }
+    for (; first_members != 0; first_members &= first_members - 1) {
+      const fabric::Packet& packet = chunk.end()[-1 - std::countr_zero(first_members)];
+      const std::uint32_t stripe = packet.stripe;
+      const std::size_t is_control = packet.flags / fabric::PacketFlags::kControl % 2;
+      prefetch_line<CacheLevel::kL2>(&stripes.get_stripe(stripe));
+      *data = stripe;
+      *control = stripe;
+      data += 1 - is_control;
+      control += is_control;
+    }
   }
   lists.data.set_end(data);
   lists.control.set_end(control);

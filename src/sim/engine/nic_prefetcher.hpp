@@ -57,7 +57,6 @@ class NicPrefetcher {
   // Also starts loading their headers.
   void list_stripes(const NicTask& task, const fabric::StripeTable& stripes, StripeLists& lists);
 
-  fabric::Buffer<const fabric::Packet*> first_members_;
   std::array<StripeLists, kRingSize> lists_;
   std::uint32_t epoch_ = 0;  // Changes with each task.
   // Each is `epoch_` plus a stripe's index, at that position modulo the size.
