@@ -72,9 +72,11 @@ void Group::submit_job(Job job) {
   state_change_.notify_all();
 }
 
-void Group::wait_for_collectives() {
+bool Group::wait_for_collectives() {
   std::unique_lock lock(mutex_);
+  const bool has_collectives = collective_count_ != 0;
   state_change_.wait(lock, [this] { return collective_count_ == 0; });
+  return has_collectives;
 }
 
 void Group::abort_group(std::string cause) {
