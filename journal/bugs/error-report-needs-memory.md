@@ -15,7 +15,7 @@ glibc allocates the thread-local data of a library from `dlopen` at a thread's f
 libspray's thread-local data has the initial-exec model. That space is scarce, so it holds 92 bytes, and the text is on the heap, with a constant in its place if that allocation fails.
 
 The C++ runtime has the same fault if `dlopen` loads it, as in a C program. libspray cannot change its model, so every call and every library thread uses its exception state first.
-A thread whose very first call finds the heap full still ends the process there. TLS descriptors would have covered the runtime too, but were not tried: they change the code of every access.
+A thread whose very first call finds the heap full [needed another fix](first-call-finds-heap-full.md).
 
 ## Tests
 

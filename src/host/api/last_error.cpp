@@ -14,6 +14,16 @@ constexpr std::size_t kBufferSize = 1024;
 // use, and ends the process if it cannot. This model has little space, so the text is on the heap.
 [[gnu::tls_model("initial-exec")]] thread_local const char* last_error = "";
 
+// The C++ runtime keeps a thread's exception state in such data too. A TLS descriptor for one of
+// its variables makes the loader move all of it to the static space, unless a thread has used it
+// already. An initial-exec reference would fail the dlopen in that case. On AArch64 the runtime has
+// descriptors of its own.
+#if defined(__x86_64__) && defined(__GLIBCXX__)
+[[gnu::used]] void reference_runtime_thread_data() {
+  asm volatile("leaq _ZSt11__once_call@TLSDESC(%%rip), %%rax" ::: "rax");
+}
+#endif
+
 // Returns null without memory. The destructor of a thread_local object would end the process too,
 // when it is registered.
 char* get_thread_buffer() {
