@@ -20,4 +20,4 @@ An independent test then found three more. A run on one borrowed worker discarde
 the stored `--join` now tells them apart. And a state directory for each Slurm job cost a resubmitted job its checkpoint; it is now that of the first job in the output directory.
 
 A second test found mistakes in those fixes. A run that had lent all its workers stayed discarded while it confirmed faults; it now stores that it outlived the borrower. A discarded neighbor hid a run that had moved to its address.
-A standby yielded to the notices of another scenario. The Slurm script lost the first job's id with the output directory, and its expiry matched a user's `*.leaf` files. The last three have no test in the project.
+A standby yielded to the notices of another scenario. The Slurm script lost the first job's id with the output directory, and its expiry matched a user's `*.leaf` files. `SlurmScriptTest` covers the script; the standby has no test in the project.

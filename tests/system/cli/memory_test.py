@@ -101,10 +101,10 @@ class BriefLossEstimateTest(CliTestCase):
 class ControlGroupTest(CliTestCase):
     """A private mount shows the directory "groups" as /sys/fs/cgroup."""
 
+    LAUNCHER = ("unshare", "--mount", "sh", "-c", 'mount --bind groups /sys/fs/cgroup && exec "$@"', "sh")
+
     def make_command(self, *options: str) -> list[str]:
-        script = 'mount --bind groups /sys/fs/cgroup && exec "$@"'
-        launcher = ["unshare", "--mount", "sh", "-c", script, "sh"]
-        return [*launcher, PROGRAM, "run", "job.toml", "--output=out", "--threads=1", *options]
+        return [*self.LAUNCHER, PROGRAM, "run", "job.toml", "--output=out", "--threads=1", *options]
 
     def set_limit(self, name: str) -> None:
         path = self.directory / "groups" / name
@@ -118,6 +118,17 @@ class ControlGroupTest(CliTestCase):
 
         self.assertEqual(result.returncode, 2)
         self.assertIn("the run needs about", result.stderr)
+
+    def test_a_processor_quota_of_version_1_limits_the_threads(self) -> None:
+        (self.directory / "groups/cpu").mkdir(parents=True)
+        self.write_file("groups/cpu/cpu.cfs_period_us", "100000\n")
+        thread_counts: list[int] = []
+        for quota in -1, 50_000, 150_000:
+            self.write_file("groups/cpu/cpu.cfs_quota_us", f"{quota}\n")
+            output = run_program([*self.LAUNCHER, PROGRAM, "check", "job.toml"], self.directory).stdout
+            thread_counts += map(int, re.findall(r"on (\d+) threads", output))
+
+        self.assertEqual(thread_counts[1:], [1, min(2, thread_counts[0])])
 
     def test_a_control_run_counts_towards_the_estimate(self) -> None:
         self.set_limit("memory.max")
