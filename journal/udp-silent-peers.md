@@ -55,9 +55,22 @@ The third row was a wrong guess: it made the first ranks fail at 6.4 s in place 
 
 | Rejected without a trial | Reason |
 | --- | --- |
-| A TCP connection, whose reset has no rate limit | It needs a listening port and a new address format, and a firewall that admits only the UDP ports would fail every paused peer |
 | Checks on a fast timer, which would win every refusal | Hundreds of stalled senders would fill a slow port with them |
 | Failing every silent peer on a host that has refused | One may only be paused |
+
+## The liveness port
+
+One refusal [failed a paused peer](bugs/one-refusal-fails-paused-peer.md) if a firewall began to reject that port. ICMP alone cannot give both properties: a refusal names one port, so eight ranks with a peer each need 64, and 13 s give at most 19.
+
+| Option | Verdict |
+| --- | --- |
+| Send the checks in a burst, so that a refusal of a later one shows an earlier port to be open | Exact only for an endpoint that has the refusals to itself, and it cannot know that it has |
+| A TCP connection to every peer, which its kernel resets at the end | Exact, but a descriptor and a handshake for each pair, and nothing for a peer that has never answered |
+| A TCP reset alone | Fails every paused peer behind a firewall that resets TCP |
+| One refusal and a TCP reset, or else a refusal of every port | Chosen. It sends nothing before a refusal, and the port needs no space in the address |
+
+TCP had first been rejected for a firewall that admits only UDP. That was a wrong guess: the error queue tells such a firewall's ICMP error from a reset (Linux 5.8), and a dropped connection only brings back the slow rule.
+The port is the last plane's, since a program is likelier to use the number of `SPRAY_PORT` for a TCP port of its own.
 
 ## Close
 

@@ -20,4 +20,4 @@ Beyond loopback, [one refusal is enough](../udp-silent-peers.md#many-endpoints-o
 
 ## Cost
 
-A peer that is stopped for 5 s fails if a firewall meanwhile rejects that one port. A silent peer on the same host as an ended one gets no query for up to a quarter of the timeout, at most 13 s.
+A peer that was stopped for 5 s failed if a firewall meanwhile rejected that one port, which [needed another fix](one-refusal-fails-paused-peer.md). A silent peer on the same host as an ended one gets no query for up to a quarter of the timeout, at most 13 s.

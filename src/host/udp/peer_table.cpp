@@ -54,7 +54,7 @@ NicId PeerTable::add_peer(const EndpointAddress& address) {
   peer.plane_rotation = PlaneRotation(static_cast<std::uint32_t>(
       (address.identity ^ local_address_.identity) % address.plane_count));
   store_addresses(peer, address);
-  peers_.push_back(peer);
+  peers_.push_back(std::move(peer));
   return ids_[address.identity] = static_cast<NicId>(peers_.size());
 }
 

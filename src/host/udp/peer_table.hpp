@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "host/udp/datagram.hpp"
+#include "host/udp/liveness_port.hpp"
 #include "host/udp/plane_rotation.hpp"
 #include "host/udp/protocol_clock.hpp"
 #include "transport/priority.hpp"
@@ -56,6 +57,7 @@ struct PortChecks {
   WallTime silence_start_time;  // Peer::last_packet_time.
   std::uint32_t silence_number = 0;
   PlaneMask refused_planes = 0;
+  std::optional<LivenessProbe> liveness_probe = std::nullopt;
 };
 
 struct Peer {

@@ -113,6 +113,39 @@ std::vector<FileDescriptor> open_receivers(const std::vector<LocalInterface>& in
   return sockets;
 }
 
+// Appends them to `sockets`, which has each plane's receiver. Returns false if a port is in use.
+bool open_liveness_ports(std::vector<FileDescriptor>& sockets) {
+  std::vector<IpAddress> ip_addresses;
+  bool has_all_ports = true;
+  for (std::size_t plane = sockets.size(); plane-- > 0;) {
+    const SocketAddress address = SocketAddress::get_bound_address(sockets[plane].get_value());
+    const IpAddress ip_address = address.get_ip_address();
+    if (is_loopback(ip_address) || std::ranges::count(ip_addresses, ip_address) != 0) {
+      continue;
+    }
+    ip_addresses.push_back(ip_address);
+    if (std::optional<FileDescriptor> socket = open_liveness_port(address)) {
+      sockets.push_back(std::move(*socket));
+    } else {
+      has_all_ports = false;
+    }
+  }
+  return has_all_ports;
+}
+
+// Returns each plane's receiver, and then the liveness ports. If one of those is in use, the kernel
+// chooses other ports, unless `options` fixes them.
+std::vector<FileDescriptor> open_ports(const std::vector<LocalInterface>& interfaces,
+                                       const backend::Options& options) {
+  constexpr int kMaxAttemptCount = 16;
+  for (int attempt_count = 1;; ++attempt_count) {
+    std::vector<FileDescriptor> sockets = open_receivers(interfaces, options);
+    if (open_liveness_ports(sockets) || options.port != 0 || attempt_count == kMaxAttemptCount) {
+      return sockets;
+    }
+  }
+}
+
 }  // namespace
 
 PlaneSockets::PlaneSockets(const backend::Options& options, Identity identity)
@@ -128,7 +161,7 @@ PlaneSockets::PlaneSockets(const backend::Options& options, Identity identity)
   address_.identity = identity;
   address_.mtu = choose_mtu(interfaces, options.mtu);
   address_.plane_count = options.plane_count;
-  std::vector<FileDescriptor> receivers = open_receivers(interfaces, options);
+  std::vector<FileDescriptor> receivers = open_ports(interfaces, options);
   for (std::uint32_t plane = 0; plane < options.plane_count; ++plane) {
     const IpAddress& ip_address = interfaces[plane % interfaces.size()].address;
     sockets_.push_back(std::move(receivers[plane]));
@@ -138,6 +171,7 @@ PlaneSockets::PlaneSockets(const backend::Options& options, Identity identity)
     address_.ip_addresses[plane] = ip_address;
     address_.ports[plane] = SocketAddress::get_bound_address(get_socket(plane, 0)).get_port();
   }
+  std::move(receivers.begin() + options.plane_count, receivers.end(), std::back_inserter(sockets_));
   fork_exclusion_.emplace(sockets_);
 }
 

@@ -71,9 +71,9 @@ class PlaneSockets {
 
   std::uint32_t ports_per_plane_;
   EndpointAddress address_;
-  std::vector<FileDescriptor> sockets_;
+  std::vector<FileDescriptor> sockets_;  // By plane and source port, and then the liveness ports.
   std::optional<ForkExclusion> fork_exclusion_;
-  mutable std::vector<SendBuffer> send_buffers_;  // Of each of `sockets_`.
+  mutable std::vector<SendBuffer> send_buffers_;  // By plane and source port.
 };
 
 }  // namespace spray::udp

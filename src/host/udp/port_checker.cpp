@@ -18,22 +18,46 @@ PortState PortChecker::check_ports(NicId id) {
   }
   receive_refusals();
   const bool has_answered = peer.last_packet_time != WallTime::min();
-  const PlaneMask planes = is_rate_limited(peer) && (peer.reached_plane || !has_answered)
-                               ? PlaneMask{1}
-                                     << peer.reached_plane.value_or(0) % peer.known_plane_count
-                               : (PlaneMask{1} << peer.known_plane_count) - 1;
-  // A live peer gets one check. On loopback the refusal precedes the end of the send.
+  const bool has_one_plane = is_rate_limited(peer) && (peer.reached_plane || !has_answered);
+  const std::uint32_t plane = peer.reached_plane.value_or(0) % peer.known_plane_count;
+  if ((!has_one_plane || check_planes(peer, PlaneMask{1} << plane)) &&
+      ((has_one_plane && is_liveness_port_closed(peer, plane)) ||
+       check_planes(peer, (PlaneMask{1} << peer.known_plane_count) - 1))) {
+    return PortState::kClosed;
+  }
+  return checks.refused_planes != 0 || find_host_refusal(peer) ? PortState::kHostRefuses
+                                                               : PortState::kUnknown;
+}
+
+// A live peer gets one check. On loopback the refusal precedes the end of the send.
+bool PortChecker::check_planes(Peer& peer, PlaneMask planes) {
+  const PortChecks& checks = peer.port_checks;
   visit_planes(planes & ~checks.refused_planes, [&](std::uint32_t plane) {
     if (plane == transport::find_lowest_bit(planes) || checks.refused_planes != 0) {
       send_check(peer, plane);
       receive_refusals();
     }
   });
-  if ((planes & ~checks.refused_planes) == 0) {
-    return PortState::kClosed;
+  return (planes & ~checks.refused_planes) == 0;
+}
+
+bool PortChecker::is_liveness_port_closed(Peer& peer, std::uint32_t plane) const try {
+  const EndpointAddress& local_address = sockets_.get_address();
+  if (peer.known_plane_count != local_address.plane_count) {
+    return false;
   }
-  return checks.refused_planes != 0 || find_host_refusal(peer) ? PortState::kHostRefuses
-                                                               : PortState::kUnknown;
+  std::optional<LivenessProbe>& probe = peer.port_checks.liveness_probe;
+  if (!probe) {
+    std::uint32_t last_plane = peer.known_plane_count - 1;
+    while (peer.plane_addresses[last_plane].get_ip_address() !=
+           peer.plane_addresses[plane].get_ip_address()) {
+      --last_plane;
+    }
+    probe.emplace(local_address.ip_addresses[plane], peer.plane_addresses[last_plane]);
+  }
+  return probe->is_port_closed();
+} catch (const std::system_error&) {
+  return false;
 }
 
 std::optional<PortChecker::HostRefusal> PortChecker::find_host_refusal(const Peer& peer) const {

@@ -20,8 +20,8 @@ enum class PortState : std::uint8_t {
 //
 // A firewall can refuse one port of a live peer, so all must refuse. Beyond loopback, however, a
 // kernel sends a host about one ICMP error a second, for all of its endpoints together. The refusal
-// of the port that took the latest acknowledged data is therefore enough there,
-// as is that of the first plane if the peer has never sent a packet.
+// of the port that took the latest acknowledged data (the first plane's, if the peer has never sent
+// a packet) is therefore enough there, provided that the peer's liveness port is closed too.
 //
 // The checks leave from sockets of their own. With IP_RECVERR on a plane's socket, each error about
 // one peer would fail the next send to any other.
@@ -51,6 +51,9 @@ class PortChecker {
   void refuse_check(const ReceivedDatagram& datagram) const;
 
  private:
+  // Returns whether all of `planes` have refused.
+  bool check_planes(Peer& peer, PlaneMask planes);
+  bool is_liveness_port_closed(Peer& peer, std::uint32_t plane) const;
   void send_check(const Peer& peer, std::uint32_t plane);
   void receive_refusals();
   // `flags` is MSG_ERRQUEUE or 0. Returns false if that queue of `socket` is empty.

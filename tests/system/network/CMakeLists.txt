@@ -3,7 +3,8 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 # libfabric's programs cannot load a provider that was built with a sanitizer; "Slow" excludes them.
 foreach(name IN ITEMS PathMtuTest PlaneFaultTest ReceiverKillTest ServeAddressTest SlowOutageTest
                       SlowUdpBottleneckTest SlowUdpCollapseTest SlowUdpStarvationTest
-                      SlowLibfabricClientTest SlowEndedPeerTest)
+                      SlowLibfabricClientTest SlowEndedPeerTest SlowRejectedPortTest
+                      SlowKnownIssueRejectedPortTest)
   add_test(NAME network.${name}
            COMMAND Python3::Interpreter -B -m unittest --verbose namespace_test.${name}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

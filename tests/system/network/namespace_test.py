@@ -165,6 +165,38 @@ class ReceiverKillTest(NamespaceTestCase):
         self.wait_for_exit(server_process)
 
 
+class RejectedPortTestCase(NamespaceTestCase):
+    def check_paused_peer(self, *rules: str) -> None:
+        """Plane 0 has carried all data. A firewall rejects its port, and adds `rules`, during a pause."""
+        self.server.run_tool("sysctl net.ipv4.icmp_ratelimit=0")
+        self.server.add_filter_rule("udp dport 7501-7507 drop")
+        server_process = self.start_perf_server()
+        options = ("--size=4KiB", "--depth=1", "--duration=1000s")
+        client_process = self.start_perf_client(*options, timeout_ms=15_000)
+        self.wait_until(lambda: self.get_received_packet_count(0) > 500)
+        server_process.send_signal(signal.SIGSTOP)
+        self.server.run_tool("nft flush table ip faults")
+        for rule in "udp dport 7500 reject", *rules:
+            self.server.add_filter_rule(rule)
+        time.sleep(6)  # A fifth of the timeout, and more.
+
+        self.assertIsNone(client_process.poll())
+
+
+class SlowRejectedPortTest(RejectedPortTestCase):
+    def test_one_rejected_port_does_not_fail_a_paused_peer(self) -> None:
+        self.check_paused_peer()
+
+    def test_nor_does_a_rejected_liveness_port(self) -> None:
+        self.check_paused_peer("tcp dport 7500-7507 reject")
+
+
+class SlowKnownIssueRejectedPortTest(RejectedPortTestCase):
+    @unittest.expectedFailure
+    def test_a_firewall_that_also_resets_tcp_fails_no_paused_peer(self) -> None:
+        self.check_paused_peer("tcp dport 7500-7507 reject with tcp reset")
+
+
 class SlowEndedPeerTest(NamespaceTestCase):
     def test_one_refusal_is_enough(self) -> None:
         """A host's endpoints share about one ICMP error a second."""
