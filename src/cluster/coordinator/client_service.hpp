@@ -21,6 +21,8 @@ class ClientService {
   // The last epoch has lost an owner. The next one can wait for workers.
   virtual void end_epoch() = 0;
   virtual void handle_report(std::uint64_t epoch, ClientReport report) = 0;
+  // `faults` are those that have been injected since the last call.
+  virtual void add_faults(const std::vector<Fault>& faults) = 0;
 
   // Lines for `spray status`.
   [[nodiscard]] virtual std::string format_status() const = 0;

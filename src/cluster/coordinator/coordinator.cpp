@@ -154,7 +154,14 @@ class Coordinator {
     driver_->enable_clients();
     options_.announce_address(address_);
     bool was_running = false;
+    std::ptrdiff_t fault_count = 0;
     for (std::uint64_t epoch = 0; !is_interrupted_; process_event()) {
+      if (const auto& faults = directory_->get_record().injected_faults;
+          std::ssize(faults) > fault_count) {
+        const std::vector new_faults(faults.begin() + fault_count, faults.end());
+        network_.post_task([this, new_faults] { client_service_->add_faults(new_faults); });
+        fault_count = std::ssize(faults);
+      }
       if (std::exchange(was_running, driver_->is_running()) && !driver_->is_running()) {
         network_.post_task([this] { client_service_->end_epoch(); });
       }

@@ -16,6 +16,7 @@
 #include "cluster/serve/nic_allocator.hpp"
 #include "cluster/serve/output_queue.hpp"
 #include "cluster/serve/outstanding_writes.hpp"
+#include "cluster/serve/peer_window.hpp"
 #include "cluster/serve/planned_drains.hpp"
 #include "cluster/serve/staging_owner.hpp"
 #include "host/attach/protocol.hpp"
@@ -69,7 +70,7 @@ class Gateway final : public cluster::ClientService {
           TaskScheduler schedule_task)
       : topology_(topology),
         allocator_(topology),
-        peer_window_size_(compute_peer_window_size(scenario)),
+        peer_window_(scenario),
         liveness_(compute_liveness(client_timeout)),
         schedule_task_(std::move(schedule_task)),
         pacer_(engine::get_window_duration(topology.get_config())) {}
@@ -89,7 +90,7 @@ class Gateway final : public cluster::ClientService {
       reply.address = {cluster_id_, client.id, client.nic,
                        topology_.get_location(client.nic).plane_mask};
       reply.liveness = liveness_;
-      reply.peer_window_size = peer_window_size_;
+      reply.peer_window_size = peer_window_.get_size();
       reply.staging = staging_.add_client(client.id);
     } catch (const std::runtime_error& error) {
       reply.error = error.what();
@@ -122,6 +123,14 @@ class Gateway final : public cluster::ClientService {
       }
     }
     send_order(0, {});
+  }
+
+  void add_faults(const std::vector<Fault>& faults) override {
+    if (peer_window_.add_faults(faults)) {
+      for (const auto& [nic, client] : clients_) {
+        send_message(client, attach::PeerWindowUpdate{peer_window_.get_size()});
+      }
+    }
   }
 
   void end_epoch() override {
@@ -395,7 +404,7 @@ class Gateway final : public cluster::ClientService {
         staging_.record_write(client.id, command.peer);
       }
     }
-    client.writes.add_batch(batch, peer_window_size_,
+    client.writes.add_batch(batch, peer_window_.get_size(),
                             [this](nic::ClientId peer) -> bool { return closed_flags_[peer]; });
     if (batch.commands.empty()) {
       client.input_window->return_credit(credit_size);
@@ -649,7 +658,7 @@ class Gateway final : public cluster::ClientService {
 
   const Topology& topology_;
   NicAllocator allocator_;
-  std::uint64_t peer_window_size_;
+  PeerWindow peer_window_;
   cluster::Liveness liveness_;
   TaskScheduler schedule_task_;
   ClockPacer pacer_;

@@ -1,28 +1,8 @@
 #include "cluster/serve/outstanding_writes.hpp"
 
-#include <algorithm>
 #include <utility>
 
-#include "sim/engine/model.hpp"
-
 namespace spray::serve {
-
-std::uint64_t compute_peer_window_size(const Scenario& scenario) {
-  const FabricConfig& fabric = scenario.fabric;
-  constexpr int kRouteLinkCount = 4;
-  Picoseconds fault_delay{0};
-  for (const Fault& fault : scenario.faults) {
-    fault_delay = std::max(fault_delay, kRouteLinkCount * fault.extra_delay);
-  }
-  // The post that answers a completion takes effect in the next window. Queues can double the time.
-  const Picoseconds delay =
-      2 * (fabric.get_unloaded_round_trip() + scenario.hardware.get_max_round_trip_delay() +
-           fault_delay + engine::get_window_duration(fabric));
-  const double size = fabric.link_rate.get_bytes_per_picosecond() * fabric.plane_count *
-                      static_cast<double>(delay.count());
-  return static_cast<std::uint64_t>(
-      std::clamp<double>(size, attach::kMinPeerWindowSize, attach::kClientWindowSize));
-}
 
 void OutstandingWrites::add_batch(const attach::WriteBatch& batch, std::uint64_t peer_window_size,
                                   const std::function<bool(nic::ClientId peer)>& is_closed) {

@@ -6,12 +6,8 @@
 #include <map>
 
 #include "host/attach/protocol.hpp"
-#include "scenario/scenario.hpp"
 
 namespace spray::serve {
-
-// For AttachReply::peer_window_size.
-std::uint64_t compute_peer_window_size(const Scenario& scenario);
 
 // One client's writes from their upload to their completion.
 class OutstandingWrites {

@@ -15,7 +15,7 @@
 namespace spray::attach {
 
 // The gateway refuses a client of any other version.
-inline constexpr std::uint32_t kProtocolVersion = 6;
+inline constexpr std::uint32_t kProtocolVersion = 7;
 inline constexpr NicId kAnyNic = UINT32_MAX;
 // The NIC answers this request number once it has the client.
 inline constexpr std::uint64_t kAttachRequestNumber = 1;
@@ -214,7 +214,12 @@ struct UploadCredit {
   std::uint64_t size = 0;
 };
 
-using GatewayMessage =
-    std::variant<NicEvents, NicRestarted, TimeReply, StateQuery, Ping, UploadCredit>;
+// Raises AttachReply::peer_window_size, after the injection of a delay.
+struct PeerWindowUpdate {
+  std::uint64_t size = 0;
+};
+
+using GatewayMessage = std::variant<NicEvents, NicRestarted, TimeReply, StateQuery, Ping,
+                                    UploadCredit, PeerWindowUpdate>;
 
 }  // namespace spray::attach

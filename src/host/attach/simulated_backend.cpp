@@ -534,6 +534,9 @@ class SimulatedBackend final : public backend::Backend {
     schedule_upload();
   }
 
+  // The next post or completion uses it, at a known simulated time.
+  void handle_body(const PeerWindowUpdate& update) { writes_.set_peer_window_size(update.size); }
+
   void handle_body(const TimeReply& reply) {
     update_time(reply.time);
     ++time_reply_count_;

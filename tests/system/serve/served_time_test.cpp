@@ -1,6 +1,5 @@
 // Served times equal the fabric's, and no client's threads, disk or drains affect another client.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <sys/syscall.h>
@@ -126,9 +125,15 @@ TEST(ServedTimeTest, NextClientOfNicHasNoDrainOfItsPredecessor) {
 }
 
 // Returns the larger time of 3 and of 96 writes, over that of one write of the same bytes.
-double measure_slowdown_of_many_writes(const ServeProcess& cluster) {
+// `delays` are injected into the receiver's NIC once the sender is attached.
+double measure_slowdown_of_many_writes(const ServeProcess& cluster,
+                                       const std::vector<std::string>& delays = {}) {
   constexpr std::size_t kSize = std::size_t{96} << 20;
   Host sender(0, cluster.make_options("0"));
+  for (const std::string& delay : delays) {
+    std::ignore = cluster.run_command(
+        "inject", {"target=nic", "nic=15", "kind=delay", "extra_delay=" + delay});
+  }
   const Host receiver(kSize, cluster.make_options("15"));
   measure_writes(sender, receiver, kSize, 1);
   const cluster::Seconds expected_time = measure_writes(sender, receiver, kSize, 1);
@@ -149,12 +154,16 @@ TEST(ServedTimeTest, SlowManyWritesTakeTheFabricsTimeBesideADelayFault) {
             1.25);
 }
 
-TEST(SlowKnownIssueServedTimeTest, ManyWritesTakeTheFabricsTimeBesideAnInjectedDelay) {
+TEST(ServedTimeTest, SlowManyWritesTakeTheFabricsTimeBesideAnInjectedDelay) {
   const ServeProcess cluster;
   std::ignore =
       cluster.run_command("inject", {"target=nic", "nic=15", "kind=delay", "extra_delay=600us"});
-  const double slowdown = measure_slowdown_of_many_writes(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 1.25), "slowdown");
+  EXPECT_LT(measure_slowdown_of_many_writes(cluster), 1.25);
+}
+
+TEST(ServedTimeTest, SlowAttachedClientFollowsTheSumOfInjectedDelays) {
+  EXPECT_LT(measure_slowdown_of_many_writes(ServeProcess(), std::vector<std::string>(15, "40us")),
+            1.25);
 }
 
 // The clock runs while the client sleeps, because the scenario's packets are in flight.
