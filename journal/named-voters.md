@@ -59,7 +59,8 @@ The same user, with the same new workers and an intact directory, should not far
 The model's fourth defect is this history. It needs C to miss the fault, which a confirmation waits one `--worker-timeout` to prevent.
 
 **A moved worker from a late one.** A run starts with `--resume` in an empty directory. A worker then joins with the record of an earlier, unfinished run of the same scenario and directory name, from another `--join`.
-Either that run was lost, and this worker was restarted with the new address; or it is alive, and the worker was moved. The run takes the faults, because a confirmed fault cannot be recomputed, and logs that.
+Either that run was lost, and this worker was restarted with the new address; or it is alive, and the worker was moved. Either result can be wrong, so the run [stops with status 3](bugs/moved-worker-brings-other-fault.md).
+If most of that run's voters have joined before the start, it is a takeover, as the user has asked for with `--resume`.
 
 **The loss of the only remote worker from that of the coordinator.** With `--workers` and one remote worker, each side of a partition sees one of those. Only one side may finish, and it is the worker's, unless the user passes `--single-coordinator`.
 

@@ -299,6 +299,9 @@ class Coordinator {
     if (options_.control_run_id != 0) {  // The worker may have missed the end of that run.
       channel->send_message(encode_message<Order>(RemoveRunImages{options_.control_run_id}));
     }
+    if (has_started()) {  // First, since the worker's records can stop the run.
+      log_event(fmt::format("{} has joined", worker.format_name()));
+    }
     const bool may_be_local = options_.local_worker_count != 0 || options_.worker_group != nullptr;
     if (replication_ && !(may_be_local && is_local_worker(request.worker))) {
       replication_->handle_join(request, channel, request.worker.machine_id != machine_id_);
@@ -307,7 +310,6 @@ class Coordinator {
     start_policy_.handle_join(membership_.get_connected_count());
     max_worker_count_ = std::max(max_worker_count_, membership_.get_connected_count());
     if (has_started()) {
-      log_event(fmt::format("{} has joined", worker.format_name()));
       driver_->handle_worker_join(Clock::now());
     }
   }

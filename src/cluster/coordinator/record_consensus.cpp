@@ -78,15 +78,13 @@ RecordConsensus::RecordConsensus(RecordQuery query, const AnchoredPath& cluster_
   }
 }
 
-void RecordConsensus::add_worker(const JoinRequest& request, const ChannelPointer& channel,
-                                 bool is_on_other_machine) {
+void RecordConsensus::add_records(const JoinRequest& request) {
   for (const RecordCopy& copy : request.records) {
     if (record_ && record_->stage != RunStage::kEnded) {
       require_latest_epoch(*record_, copy.record.key, copy.record.version.fencing_epoch);
     }
   }
   survey_.add_worker(request.worker.id, request.records);
-  publisher_.add_voter(request.worker, channel, is_on_other_machine);
 }
 
 void RecordConsensus::remove_worker(std::uint64_t worker_id) {

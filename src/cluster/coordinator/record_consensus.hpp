@@ -32,9 +32,14 @@ class RecordConsensus {
   [[nodiscard]] const RecordPublisher& get_publisher() const { return publisher_; }
 
   // These throw FencedError if a worker has followed a successor.
-  void add_worker(const JoinRequest& request, const ChannelPointer& channel,
-                  bool is_on_other_machine);
+  void add_records(const JoinRequest& request);
   void handle_reply(std::uint64_t worker_id, const RecordStored& reply);
+
+  // Follows add_records, and sends the worker the record.
+  void add_worker(const JoinRequest& request, const ChannelPointer& channel,
+                  bool is_on_other_machine) {
+    publisher_.add_voter(request.worker, channel, is_on_other_machine);
+  }
   void remove_worker(std::uint64_t worker_id);
 
   // Advances the election without waiting. Returns true once there is a record, whose faults the

@@ -65,6 +65,11 @@ class RecordSurvey {
   // Those that list `key` as superseded.
   [[nodiscard]] std::vector<RecordKey> list_superseding_keys(const RecordKey& key) const;
 
+  // Whether a worker got a record of `key` with the --join that it has now.
+  [[nodiscard]] bool has_own_address(const RecordKey& key) const {
+    return runs_.at(key).has_own_address;
+  }
+
   // Whether some coordinator has written the results of the newest record of `key`.
   [[nodiscard]] bool has_ended(const RecordKey& key) const;
 

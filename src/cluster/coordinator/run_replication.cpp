@@ -66,6 +66,21 @@ bool add_key(std::vector<RecordKey>& keys, const RecordKey& key) {
   return is_new;
 }
 
+// The run of `key` had another --join. It may be lost and replaced by this one, which must then
+// have its faults, or unrelated. No record shows which, so neither result may be given.
+void require_no_faults(const RecordSurvey& survey, const RecordKey& key) {
+  for (const ReplicatedRecord* record : survey.list_records(key)) {
+    if (!record->injected_faults.empty()) {
+      throw FencedError(fmt::format(
+          "a worker holds {0} injected faults of run {1:016x}, which has this scenario and "
+          "directory name but had another --join. If that run is unrelated, start the worker with "
+          "another --state-dir or remove its {1:016x}-*.record, and pass --resume. To continue "
+          "that run, pass --resume with an empty directory and only that run's workers",
+          record->injected_faults.size(), key.run_id));
+    }
+  }
+}
+
 void mark_as_ended(ReplicatedRecord& record) {
   record.stage = RunStage::kEnded;
   record.progress.clear();
@@ -86,11 +101,14 @@ RunReplication::RunReplication(RunDirectory& directory, Membership& membership,
 
 void RunReplication::handle_join(const JoinRequest& request, const ChannelPointer& channel,
                                  bool is_on_other_machine) {
+  consensus_.add_records(request);
+  const bool checks_records = consensus_.is_elected() && takes_faults();
+  // It can throw. A worker that had stored this run's record would show its others as concurrent.
+  const bool has_new_relations = checks_records && relate_other_runs();
   consensus_.add_worker(request, channel, is_on_other_machine);
-  if (!consensus_.is_elected() || !takes_faults()) {
+  if (!checks_records) {
     return;
   }
-  const bool has_new_relations = relate_other_runs();
   if (const EncodedFaults faults = collect_faults();
       faults != consensus_.get_record().injected_faults) {
     set_faults(faults);
@@ -130,7 +148,14 @@ bool RunReplication::relate_other_runs() {
         record.injected_faults.empty() && record.version.revision != 0) {
       throw FencedError("a worker holds another start of this run; take it over with --resume");
     }
-    has_changed |= other.start_epoch < record.start_epoch && add_key(record.superseded_keys, key);
+    if (other.start_epoch >= record.start_epoch) {
+      continue;
+    }
+    if (record.adopts_records == 0 || survey.has_own_address(key)) {
+      has_changed |= add_key(record.superseded_keys, key);
+    } else if (std::ranges::count(record.superseded_keys, key) == 0) {
+      require_no_faults(survey, key);
+    }
   }
   return has_changed;
 }

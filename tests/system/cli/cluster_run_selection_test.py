@@ -146,15 +146,47 @@ class SlowOtherRunTest(SelectionTestCase):
 class SlowReplacedWorkersTest(SelectionTestCase):
     def test_a_late_holder_counts_after_a_restart_of_the_coordinator(self) -> None:
         self.kill_processes(self.start_faulty_run((0,), *ENDLESS_OPTIONS))
-        coordinator, _ = self.start_run(1, (1,), *ENDLESS_OPTIONS)
-        self.inject_fault(1)
+        shutil.rmtree(self.directory / "machine0")
+        coordinator, _ = self.start_run(0, (1,), *ENDLESS_OPTIONS)
+        # Two equal faults with one start time would be copies of each other.
+        self.run_spray("inject", self.address, "--token-file=token", "target=plane", "kind=down")
         coordinator.kill_process()
-        coordinator = self.start_machine(1, 1, *ENDLESS_OPTIONS)
+        coordinator = self.start_machine(0, 1, *ENDLESS_OPTIONS)
         coordinator.wait_for_log("epoch 1 starts")
 
-        self.start_worker(0, join=self.addresses[1])
+        self.start_worker(0)
 
         coordinator.wait_for_log("from time 0, with 2 injected faults")
+
+    def stop_run_by_moved_worker(self) -> list[SprayProcess]:
+        """Returns the workers of the stopped run, of which the last has the other run's fault."""
+        self.kill_processes(self.start_faulty_run((0,), *ENDLESS_OPTIONS))
+        coordinator, worker = self.start_run(1, (1,), *ENDLESS_OPTIONS)
+        self.inject_fault(1)
+        workers = [worker, self.start_worker(0, join=self.addresses[1])]
+        coordinator.wait_for_log("had another --join|from time 0")
+        self.assertNotIn("from time 0", coordinator.log)
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+        return workers
+
+    def test_a_fault_from_another_address_stops_the_run_until_it_is_removed(self) -> None:
+        _, moved_worker = self.stop_run_by_moved_worker()
+        coordinator = self.start_machine(1, 2, *ENDLESS_OPTIONS)  # As a supervisor does.
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+        self.assertIn("had another --join", coordinator.log)
+
+        moved_worker.kill_process()
+        self.start_machine(1, 1, *ENDLESS_OPTIONS).wait_for_log("epoch 1 starts")
+
+        self.assert_fault_count(1, 1)
+
+    def test_an_empty_directory_continues_the_run_of_a_fault_from_another_address(self) -> None:
+        self.stop_run_by_moved_worker()[0].kill_process()
+        shutil.rmtree(self.directory / "machine1")
+
+        coordinator = self.start_machine(1, 1, *ENDLESS_OPTIONS)
+
+        coordinator.wait_for_log("recovering run .* with 1 injected faults")
 
     def test_new_workers_get_the_results_of_the_finished_steps(self) -> None:
         processes = self.start_run(0, (0,), *ENDLESS_OPTIONS)

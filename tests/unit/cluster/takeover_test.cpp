@@ -200,6 +200,7 @@ class RecordConsensusTest : public ::testing::Test {
         request.records = {{record}};
       }
       head.channels[index] = std::make_shared<OrderChannel>();
+      head.consensus.add_records(request);
       head.consensus.add_worker(request, head.channels[index], /*is_on_other_machine=*/index >= 4);
     }
     exchange_messages(head);
@@ -331,6 +332,7 @@ TEST_F(RecordConsensusTest, AMinorityDoesNotBecomeTheFirstVoters) {
   for (std::uint64_t index = 0; index < 3; ++index) {
     JoinRequest request;
     request.worker.id = index + 1;
+    first.consensus.add_records(request);
     first.consensus.add_worker(request, std::make_shared<NullChannel>(), false);
   }
   ASSERT_TRUE(first.consensus.poll_election());
