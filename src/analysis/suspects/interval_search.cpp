@@ -17,6 +17,7 @@ constexpr double kIntervalCost = 2.5;
 constexpr double kSizeCost = 0.8;
 constexpr double kMinOutageEventRatio = 16.0;  // To the unaffected packets.
 constexpr int kRefinementCount = 3;
+constexpr std::size_t kMinParallelTrialCount = 8192;
 
 double add_probabilities(double first, double second) { return first + second - first * second; }
 
@@ -184,29 +185,41 @@ bool IntervalSearch::is_outage(std::size_t first, std::size_t last, Picoseconds 
              kMinOutageEventRatio * std::max(count_packets(first, last, /*is_inner=*/true), 1.0);
 }
 
-IntervalSearch::Result IntervalSearch::fit_random_events() {
+IntervalSearch::Result IntervalSearch::refine_probability(double probability) {
+  Result result = find_intervals(std::min(probability, kMaxProbability));
+  for (int round = 0; round < kRefinementCount && !result.ranges.empty(); ++round) {
+    const double estimate = estimate_probability(result);
+    if (std::abs(estimate - result.probability) < 3e-3 * estimate) {
+      break;
+    }
+    result = find_intervals(estimate);
+  }
+  return result;
+}
+
+IntervalSearch::Result IntervalSearch::fit_random_events(ThreadBudget& threads) {
   // The search starts from one interval with all events, and from shorter ones.
   const auto count = static_cast<double>(trials_.size());
   const double lasting_probability = std::min(
       count / (count + count_packets(0, trials_.size() - 1, /*is_inner=*/false)), kMaxProbability);
-  Result best;
-  for (const double probability : {lasting_probability, std::sqrt(lasting_probability), 0.7}) {
-    Result result = find_intervals(std::min(probability, kMaxProbability));
-    for (int round = 0; round < kRefinementCount && !result.ranges.empty(); ++round) {
-      const double estimate = estimate_probability(result);
-      if (std::abs(estimate - result.probability) < 3e-3 * estimate) {
-        break;
+  const std::array probabilities{lasting_probability, std::sqrt(lasting_probability), 0.7};
+  const std::size_t start_count = probabilities.size() - (lasting_probability > 0.5 ? 1 : 0);
+  std::array<Result, probabilities.size()> results;
+  if (trials_.size() >= kMinParallelTrialCount && threads.get_idle_count() != 0) {
+    std::atomic<std::size_t> next_index = 0;
+    threads.run_on_idle_threads(start_count, [&] {
+      IntervalSearch copy = *this;
+      for (std::size_t index = next_index++; index < start_count; index = next_index++) {
+        results.at(index) = copy.refine_probability(probabilities.at(index));
       }
-      result = find_intervals(estimate);
-    }
-    if (result.gain > best.gain) {
-      best = std::move(result);
-    }
-    if (lasting_probability > 0.5 && probability != lasting_probability) {
-      break;
+    });
+  } else {
+    for (std::size_t index = 0; index < start_count; ++index) {
+      results.at(index) = refine_probability(probabilities.at(index));
     }
   }
-  return best;
+  Result& best = *std::ranges::max_element(results, {}, &Result::gain);
+  return best.gain > 0 ? std::move(best) : Result{};
 }
 
 }  // namespace spray::suspects

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "analysis/suspects/observation_table.hpp"
+#include "base/parallel.hpp"
 
 namespace spray::suspects {
 
@@ -44,7 +45,8 @@ class IntervalSearch {
   // Of a fault that affects every packet. An interval of three `flight_time` or more has the inner
   // exposures.
   [[nodiscard]] Result fit_outages(Picoseconds flight_time);
-  [[nodiscard]] Result fit_random_events();
+  // The result does not depend on `threads`.
+  [[nodiscard]] Result fit_random_events(ThreadBudget& threads);
 
  private:
   // Of find_intervals, for one trial.
@@ -67,6 +69,8 @@ class IntervalSearch {
   };
 
   [[nodiscard]] Result find_intervals(double probability, Picoseconds flight_time = kNever);
+  // Alternates between the intervals and their probability, from `probability` on.
+  [[nodiscard]] Result refine_probability(double probability);
   [[nodiscard]] double count_packets(std::size_t first, std::size_t last, bool is_inner) const;
   [[nodiscard]] bool is_outage(std::size_t first, std::size_t last, Picoseconds flight_time) const;
   [[nodiscard]] double estimate_probability(const Result& result);

@@ -25,6 +25,7 @@ constexpr std::size_t kMinBlurredEventCount = 16;
 // Of the packets that a queue explains, the share of further ones that its bound misses.
 constexpr double kBoundErrorRate = 1e-3;
 constexpr std::size_t kCachedGainsPerEvent = 32;
+constexpr std::size_t kCachedFitCount = 256;
 constexpr std::size_t kMaxCachedGainCount = 1 << 21;
 
 // The events of a run that are expected without any cause in the model.
@@ -76,7 +77,8 @@ Likelihood::Likelihood(const ObservationTable& table, std::uint32_t thread_count
       threads_(std::make_shared<ThreadBudget>(thread_count)),
       states_(table.get_events().size()),
       gains_(std::make_shared<std::vector<CachedGain>>(
-          std::bit_ceil(std::min(kCachedGainsPerEvent * states_.size(), kMaxCachedGainCount)))) {
+          std::bit_ceil(std::min(kCachedGainsPerEvent * states_.size(), kMaxCachedGainCount)))),
+      large_fits_(std::make_shared<std::vector<CachedFit>>(kCachedFitCount)) {
   for (const Event& event : table.get_events()) {
     ++background_[event.signal];
   }
@@ -201,7 +203,8 @@ Likelihood::Fit Likelihood::fit_population(const Population& population,
       search.fit_outages(is_blurred ? table_.get_flight_time() : kNever);
   // A port that has a state always signals it, and a host that stops takes no packet.
   if (!is_port_signal(population.signal) && !(is_host && population.signal == Signal::kLost)) {
-    if (IntervalSearch::Result random = search.fit_random_events(); random.gain > result.gain) {
+    if (IntervalSearch::Result random = search.fit_random_events(*threads_);
+        random.gain > result.gain) {
       result = std::move(random);
     }
   }
@@ -284,19 +287,41 @@ std::uint64_t Likelihood::hash_event(EventId id) const {
                   std::bit_cast<std::uint32_t>(states_[id].probability));
 }
 
+std::uint64_t Likelihood::hash_fit(ComponentId component, std::span<const ComponentEvent> events,
+                                   bool extends_fault) const {
+  std::uint64_t key = hash_values(component, extends_fault);
+  for (const ComponentEvent& event : events) {
+    key += hash_event(event.id);
+  }
+  return key;
+}
+
+Likelihood::Fit Likelihood::find_fit(ComponentId component, std::span<const ComponentEvent> events,
+                                     bool extends_fault) const {
+  if (events.size() < kMinParallelEventCount) {
+    return fit_signal(component, events, extends_fault);
+  }
+  const std::uint64_t key = hash_fit(component, events, extends_fault);
+  CachedFit& entry = (*large_fits_)[key % large_fits_->size()];
+  if (const std::scoped_lock lock(entry.mutex); entry.key == key) {
+    return entry.fit;
+  }
+  Fit fit = fit_signal(component, events, extends_fault);
+  const std::scoped_lock lock(entry.mutex);
+  entry.key = key;
+  entry.fit = fit;
+  return fit;
+}
+
 double Likelihood::compute_gain(ComponentId component, std::span<const ComponentEvent> events,
                                 bool extends_fault) const {
   double gain = 0.0;
   table_.visit_signals(events, [&](std::span<const ComponentEvent> signal_events) {
-    std::uint64_t key = hash_values(component, extends_fault);
-    for (const ComponentEvent& event : signal_events) {
-      key += hash_event(event.id);
-    }
+    const std::uint64_t key = hash_fit(component, signal_events, extends_fault);
     CachedGain& entry = (*gains_)[key & (gains_->size() - 1)];
     std::uint64_t value = entry.value.load(std::memory_order_relaxed);
     if ((entry.masked_key.load(std::memory_order_relaxed) ^ value) != key) {
-      value =
-          std::bit_cast<std::uint64_t>(fit_signal(component, signal_events, extends_fault).gain);
+      value = std::bit_cast<std::uint64_t>(find_fit(component, signal_events, extends_fault).gain);
       entry.value.store(value, std::memory_order_relaxed);
       entry.masked_key.store(key ^ value, std::memory_order_relaxed);
     }
@@ -310,7 +335,7 @@ Likelihood::Fit Likelihood::fit_component(ComponentId component,
                                           bool extends_fault) const {
   Fit result;
   table_.visit_signals(events, [&](std::span<const ComponentEvent> signal_events) {
-    Fit fit = fit_signal(component, signal_events, extends_fault);
+    Fit fit = find_fit(component, signal_events, extends_fault);
     result.gain += fit.gain;
     std::ranges::move(fit.hypotheses, std::back_inserter(result.hypotheses));
   });

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -95,6 +96,12 @@ class Likelihood {
     std::atomic<std::uint64_t> value;
   };
 
+  struct CachedFit {
+    std::mutex mutex;
+    std::uint64_t key = 0;
+    Fit fit;
+  };
+
   struct EventState {
     double survival;
     // The fits depend on this alone. It lacks the rounding errors of adding and removing
@@ -109,6 +116,13 @@ class Likelihood {
                                    std::span<const float> probabilities, bool extends_fault) const;
   [[nodiscard]] Fit fit_signal(ComponentId component, std::span<const ComponentEvent> events,
                                bool extends_fault) const;
+  // As fit_signal, but from `large_fits_` if that has it.
+  [[nodiscard]] Fit find_fit(ComponentId component, std::span<const ComponentEvent> events,
+                             bool extends_fault) const;
+  // Of all inputs of fit_signal.
+  [[nodiscard]] std::uint64_t hash_fit(ComponentId component,
+                                       std::span<const ComponentEvent> events,
+                                       bool extends_fault) const;
 
   const ObservationTable& table_;
   std::shared_ptr<ThreadBudget> threads_;
@@ -117,6 +131,7 @@ class Likelihood {
   // Direct-mapped, and shared by the copies. The key is a hash of all the fit's inputs, so no
   // result depends on the contents.
   std::shared_ptr<std::vector<CachedGain>> gains_;
+  std::shared_ptr<std::vector<CachedFit>> large_fits_;  // The same, for fits to many events.
 };
 
 }  // namespace spray::suspects

@@ -1,10 +1,10 @@
 #include "analysis/suspects/model_search.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <numeric>
 #include <ranges>
-#include <tuple>
 
 #include "analysis/suspects/link_subset.hpp"
 #include "base/hash.hpp"
@@ -22,12 +22,13 @@ constexpr double kMaxMergeLoss = 1.0;
 // By which an established component's score exceeds that of any explanation without it.
 constexpr double kEstablishedMargin = 100.0;
 
-// Those whose events overlap in time with those of the one that has the most.
-std::vector<ComponentId> list_concurrent_components(const Model& model) {
+// Those of `ids` whose events overlap in time with those of the one that has the most.
+std::vector<ComponentId> list_concurrent_components(const Model& model,
+                                                    std::span<const ComponentId> ids) {
   std::map<ComponentId, Interval> spans;
-  for (const auto& [component, hypotheses] : model) {
+  for (const ComponentId component : ids) {
     Interval& span = spans[component] = {kNever, Picoseconds{0}, 0};
-    for (const Hypothesis& hypothesis : hypotheses) {
+    for (const Hypothesis& hypothesis : model.at(component)) {
       span = {std::min(span.begin, hypothesis.intervals.front().begin),
               std::max(span.end, hypothesis.intervals.back().end),
               span.event_count + hypothesis.events.size()};
@@ -297,12 +298,15 @@ bool ModelSearch::extend_known_links(ComponentId component) {
     return are_in_model_[other] && other != component &&
            (components.is_link_component(other) || components.is_host(components.get_site(other)));
   };
-  const auto covered_count = std::ranges::count_if(events, [&](EventId id) {
-    return std::ranges::any_of(table_.get_route_components(id), is_known_link);
-  });
-  if (whole_components_.contains(component) ||
-      static_cast<double>(covered_count) < kMinCoveredShare * static_cast<double>(events.size())) {
+  if (whole_components_.contains(component)) {
     return false;
+  }
+  for (std::size_t covered_count = events.size(); const EventId id : events) {
+    if (std::ranges::none_of(table_.get_route_components(id), is_known_link) &&
+        static_cast<double>(--covered_count) <
+            kMinCoveredShare * static_cast<double>(events.size())) {
+      return false;
+    }
   }
   std::map<ComponentId, std::vector<EventId>> link_events;
   for (const EventId id : events) {
@@ -356,36 +360,46 @@ bool ModelSearch::merge_components() {
   };
   const auto keys = std::views::keys(children);
   const std::vector parents(keys.begin(), keys.end());
-  // Few merges succeed, so most of the gains that this caches stay valid. The widest go first.
-  if (const std::size_t event_count = table_.get_events().size();
-      likelihood_.uses_threads(event_count)) {
-    likelihood_.run_tasks(parents.size(), event_count, [&](std::size_t index, Likelihood& own) {
-      const ComponentId parent = parents[parents.size() - 1 - index];
-      if (const std::vector components = list_merged_components(parent); components.size() > 1) {
-        prefetch_merge_gain(parent, components, own);
-      }
-    });
+  // Few merges come close, so the others are rejected at once. The widest take the longest.
+  std::vector<std::optional<std::uint64_t>> rejected_keys(parents.size());
+  likelihood_.run_tasks(parents.size(), table_.get_events().size(),
+                        [&](std::size_t index, Likelihood& likelihood) {
+                          const ComponentId parent = parents[parents.size() - 1 - index];
+                          const std::vector components = list_merged_components(parent);
+                          const std::uint64_t key = hash_merge(parent, components);
+                          if (components.size() > 1 && !rejected_merges_.contains(key) &&
+                              !assess_merge(parent, components, likelihood)) {
+                            rejected_keys[index] = key;
+                          }
+                        });
+  for (const std::optional<std::uint64_t>& key : rejected_keys) {
+    if (key) {
+      rejected_merges_.insert(*key);
+    }
   }
   bool has_changed = false;
   for (const ComponentId parent : parents) {
-    if (const std::vector components = list_merged_components(parent); components.size() > 1) {
+    const std::vector components = list_merged_components(parent);
+    if (components.size() > 1 && !rejected_merges_.contains(hash_merge(parent, components))) {
       has_changed |= merge_children(parent, components);
     }
   }
   return has_changed;
 }
 
-void ModelSearch::prefetch_merge_gain(ComponentId parent, std::span<const ComponentId> children,
-                                      Likelihood& likelihood) const {
-  const std::vector<EventId> events = list_events(model_, children);
-  const Likelihood::Restorer restorer(likelihood, events);
+std::uint64_t ModelSearch::hash_merge(ComponentId parent,
+                                      std::span<const ComponentId> children) const {
+  std::uint64_t key = parent;
   for (const ComponentId child : children) {
     for (const Hypothesis& hypothesis : model_.at(child)) {
-      likelihood.remove_hypothesis(hypothesis);
+      key = hash_values(key, child, std::bit_cast<std::uint64_t>(hypothesis.probability),
+                        std::bit_cast<std::uint64_t>(hypothesis.cost));
+      for (const EventId id : hypothesis.events) {
+        key += likelihood_.hash_event(id);
+      }
     }
   }
-  std::ignore = likelihood.compute_gain(parent, table_.select_events(parent, events),
-                                        /*extends_fault=*/false);
+  return key;
 }
 
 void ModelSearch::add_peer_links(ComponentId parent, std::vector<ComponentId>& children) const {
@@ -414,41 +428,56 @@ void ModelSearch::add_peer_links(ComponentId parent, std::vector<ComponentId>& c
   }
 }
 
-bool ModelSearch::merge_children(ComponentId parent, std::span<const ComponentId> children) {
-  const std::vector<EventId> events = list_events(model_, children);
-  Model removed;
+std::optional<ModelSearch::Merge> ModelSearch::assess_merge(ComponentId parent,
+                                                            std::span<const ComponentId> children,
+                                                            Likelihood& likelihood) const {
+  std::vector<EventId> events = list_events(model_, children);
+  const Likelihood::Restorer restorer(likelihood, events);
   double old_gain = 0.0;
   for (const ComponentId child : children) {
-    old_gain += remove_component(child, removed);
+    double child_gain = -compute_cost(child);
+    for (const Hypothesis& hypothesis : model_.at(child)) {
+      child_gain -= likelihood.remove_hypothesis(hypothesis);
+    }
+    old_gain += child_gain;
   }
-  const std::vector<ComponentEvent> parent_events = table_.select_events(parent, events);
-  double gain = likelihood_.compute_gain(parent, parent_events, /*extends_fault=*/false) -
-                compute_cost(parent);
-  const std::vector<ComponentId> concurrent_children = list_concurrent_components(removed);
+  const double gain = likelihood.compute_gain(parent, table_.select_events(parent, events),
+                                              /*extends_fault=*/false) -
+                      compute_cost(parent);
+  const std::vector<ComponentId> concurrent_children = list_concurrent_components(model_, children);
   const bool has_all_ports =
       covers_leaf_ports(table_.get_components(), parent, concurrent_children);
   const double max_loss =
       kMaxMergeLoss * (has_all_ports ? 2 : 1) * static_cast<double>(events.size());
   if (gain <= 0 || gain < old_gain - kConfirmationMargin - max_loss) {
-    add_model(std::move(removed));
-    return false;
+    return std::nullopt;
   }
   // If all parts of a component fail together, the component has failed. They gain only from its
   // misfit.
   const bool is_whole =
       has_all_ports || (gain > old_gain - kMaxMisfit * static_cast<double>(events.size()) &&
                         table_.get_components().is_covered(parent, concurrent_children));
-  add_model(
-      {{parent,
-        likelihood_.fit_component(parent, parent_events, /*extends_fault=*/false).hypotheses}});
+  return Merge{std::move(events), old_gain, gain, is_whole};
+}
+
+bool ModelSearch::merge_children(ComponentId parent, std::span<const ComponentId> children) {
+  const std::optional<Merge> merge = assess_merge(parent, children, likelihood_);
+  if (!merge) {
+    return false;
+  }
+  const auto& [events, old_gain, gain, is_whole] = *merge;
+  Model removed;
+  for (const ComponentId child : children) {
+    remove_component(child, removed);
+  }
+  add_model({{parent, get_explainer().fit_component(parent, events).hypotheses}});
   if (is_whole) {
     whole_components_.insert(parent);
     return true;
   }
   Explanation rest =
       get_explainer().explain_events(events, {[&](ComponentId other) { return other != parent; }});
-  gain += rest.gain;
-  if (gain > old_gain + kMinImprovement) {
+  if (gain + rest.gain > old_gain + kMinImprovement) {
     add_model(std::move(rest.model));
     return true;
   }

@@ -46,6 +46,14 @@ class ModelSearch {
     bool is_established = false;
   };
 
+  // A parent that may take the place of its children.
+  struct Merge {
+    std::vector<EventId> events;
+    double old_gain;  // Of the children.
+    double gain;      // Of the parent alone.
+    bool is_whole;
+  };
+
   [[nodiscard]] Explainer get_explainer() { return make_explainer(likelihood_); }
   [[nodiscard]] double compute_cost(ComponentId component) const {
     return compute_component_cost(table_.get_components(), component);
@@ -76,9 +84,13 @@ class ModelSearch {
   // Adds to the `children` of a leaf the NIC links at the other ends of its routes, which can stand
   // for its own.
   void add_peer_links(ComponentId parent, std::vector<ComponentId>& children) const;
-  // Adds the gain of `parent` in place of `children` to the cache. Leaves `likelihood` as it was.
-  void prefetch_merge_gain(ComponentId parent, std::span<const ComponentId> children,
-                           Likelihood& likelihood) const;
+  // Of all that assess_merge reads.
+  [[nodiscard]] std::uint64_t hash_merge(ComponentId parent,
+                                         std::span<const ComponentId> children) const;
+  // Nothing if `parent` cannot replace `children`. Leaves `likelihood` as it was.
+  [[nodiscard]] std::optional<Merge> assess_merge(ComponentId parent,
+                                                  std::span<const ComponentId> children,
+                                                  Likelihood& likelihood) const;
   bool merge_children(ComponentId parent, std::span<const ComponentId> children);
 
   const ObservationTable& table_;
@@ -91,6 +103,7 @@ class ModelSearch {
   std::set<ComponentId> established_components_;
   // Hashes of the components that replace_component has kept, with their events at that time.
   std::set<std::uint64_t> kept_components_;
+  std::set<std::uint64_t> rejected_merges_;  // By hash_merge.
 };
 
 }  // namespace spray::suspects

@@ -231,39 +231,36 @@ void ObservationTable::set_windows() {
                                : 0;
   }
   double crossing_count = 0.0;
+  std::vector<Picoseconds> stripe_times;
   for (const LoggedStripe& stripe : log_.stripes) {
-    stripe_times_.push_back(stripe.time);
+    stripe_times.push_back(stripe.time);
     crossing_count += components_.count_crossings(ComponentIndex::kFabricSite, stripe.route);
   }
+  stripe_times_ = TimeIndex(std::move(stripe_times));
   mean_crossing_count_ =
       std::max(crossing_count / (static_cast<double>(log_.stripes.size()) + 1), 1.0);
   const Picoseconds flight_time = get_flight_time();
   windows_.reserve(log_.events.size());
-  std::span<const Picoseconds> times;  // Of the events of the current signal.
+  TimeIndex times;  // Of the events of the current signal.
   for (EventId id = 0; id < log_.events.size(); ++id) {
     const Event& event = log_.events[id];
     if (id == 0 || event.signal != signals_[id - 1]) {
+      const auto first = times_.begin() + id;
       times =
-          std::span(times_).subspan(id, std::ranges::equal_range(signals_, event.signal).size());
+          TimeIndex({first, first + std::ssize(std::ranges::equal_range(signals_, event.signal))});
     }
     const auto compute_rank = [&](Picoseconds time) {
-      return static_cast<float>(std::ranges::lower_bound(times, time) - times.begin()) /
-             static_cast<float>(times.size());
+      return static_cast<float>(times.count_before(time)) / static_cast<float>(times.get_size());
     };
     // A loss is reported a while after its packet left, and a port's state lasts for a while.
     const Picoseconds begin = event.time - (is_reported_signal(event.signal) ? 2 : 0) * round_trip;
     const Picoseconds end =
         event.time + (is_port_signal(event.signal) ? round_trip : Picoseconds{1});
-    windows_.push_back({count_stripes_before(begin), count_stripes_before(end),
-                        count_stripes_before(begin + std::min(event.duration, flight_time)),
-                        count_stripes_before(end - flight_time), compute_rank(begin),
+    windows_.push_back({stripe_times_.count_before(begin), stripe_times_.count_before(end),
+                        stripe_times_.count_before(begin + std::min(event.duration, flight_time)),
+                        stripe_times_.count_before(end - flight_time), compute_rank(begin),
                         compute_rank(end)});
   }
-}
-
-std::uint32_t ObservationTable::count_stripes_before(Picoseconds time) const {
-  return static_cast<std::uint32_t>(std::ranges::lower_bound(stripe_times_, time) -
-                                    stripe_times_.begin());
 }
 
 double ObservationTable::estimate_total(const Population& population) const {
@@ -403,9 +400,9 @@ double ObservationTable::estimate_nominal_count(const Population& population, Ev
   constexpr int kWindowCount = 3;
   const Picoseconds window = 2 * scenario_.fabric.get_unloaded_round_trip();
   std::uint32_t stripe_count = 1;
-  std::uint32_t end = count_stripes_before(times_[id]);
+  std::uint32_t end = stripe_times_.count_before(times_[id]);
   for (int index = 1; index <= kWindowCount; ++index) {
-    const std::uint32_t begin = count_stripes_before(times_[id] - index * window);
+    const std::uint32_t begin = stripe_times_.count_before(times_[id] - index * window);
     stripe_count = std::max(stripe_count, std::exchange(end, begin) - begin);
   }
   return estimate_total(population) / (population.sides == kBothSides ? 1 : 2) *
@@ -414,7 +411,7 @@ double ObservationTable::estimate_nominal_count(const Population& population, Ev
 }
 
 double ObservationTable::estimate_count_before(ComponentId id, Picoseconds time) const {
-  const std::uint32_t stripe_count = count_stripes_before(time);
+  const std::uint32_t stripe_count = stripe_times_.count_before(time);
   return estimate_total({id, Signal::kReportedLost, kBothSides}) *
          static_cast<double>(stripe_count) /
          std::max(static_cast<double>(log_.stripes.size()), 1.0);

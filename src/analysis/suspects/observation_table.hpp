@@ -11,6 +11,7 @@
 #include "analysis/suspects/link_counters.hpp"
 #include "analysis/suspects/log_join.hpp"
 #include "analysis/suspects/packet_counter.hpp"
+#include "analysis/suspects/time_index.hpp"
 
 namespace spray::suspects {
 
@@ -160,7 +161,6 @@ class ObservationTable {
   // `down_ports` has the planes with a kPortDown event, by NIC.
   void count_down_ports(const std::unordered_map<NicId, PlaneMask>& down_ports);
   void set_windows();
-  [[nodiscard]] std::uint32_t count_stripes_before(Picoseconds time) const;
   SlotEvents index_components();
   void set_all_exposures(const SlotEvents& slot_events, std::uint32_t thread_count);
   // `events` are all of `component` with one signal.
@@ -181,7 +181,7 @@ class ObservationTable {
   double prior_stripe_count_ = 1.0;
   double mean_crossing_count_ = 1.0;  // Of the fabric, by a logged stripe.
   StripeIndex stripe_index_;
-  std::vector<Picoseconds> stripe_times_;         // A compact copy, for binary searches.
+  TimeIndex stripe_times_;
   std::vector<Picoseconds> times_;                // By event.
   std::vector<Signal> signals_;                   // By event.
   std::vector<RouteComponent> route_components_;  // Of all events.

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
 #include "analysis/verdicts/surviving_capacity.hpp"
 #include "base/flat_map.hpp"
+#include "base/prefetch.hpp"
 
 namespace spray::metrics {
 
@@ -27,6 +29,11 @@ class BacklogTable {
 
   [[nodiscard]] Route add_route(NicId source, NicId destination);
 
+  void prefetch_route(const Route& route) const {
+    // The route can be one of an earlier table.
+    prefetch_line(route_resources_.data() +
+                  std::min<std::size_t>(route.begin, route_resources_.size()));
+  }
   // `size` is negative for a placement.
   void add_size(const Route& route, std::int64_t size) {
     for (std::uint32_t position = route.begin; position != route.end; ++position) {

@@ -9,12 +9,14 @@
 
 #include "analysis/verdicts/backlog_table.hpp"
 #include "analysis/verdicts/pace_windows.hpp"
+#include "base/prefetch.hpp"
 
 namespace spray::metrics {
 namespace {
 
 // Rates are summed as integers in this unit, so that the order of the placements has no effect.
 constexpr double kRateUnit = 0x1p-40;
+constexpr std::size_t kPlacementBatchSize = 128;
 __extension__ using WideSum = __int128;
 
 // Replays the posts and placements of one step in time order. Its state is that at the start of a
@@ -26,6 +28,13 @@ class StepReplay {
       : context_(context),
         capacity_(*context.topology, capacity_faults),
         senders_(context.scenario->fabric.get_nic_count()) {
+    std::size_t write_count = 0;
+    for (const ReceiverRecord& record : records) {
+      write_count += context.plan->get_incoming_count(record.nic);
+    }
+    writes_.reserve(write_count);
+    connections_.reserve(write_count);
+    events_.reserve(2 * write_count);
     for (const ReceiverRecord& record : records) {
       load_receiver(record, chunk.step);
     }
@@ -85,7 +94,8 @@ class StepReplay {
 
  private:
   struct Sender {
-    std::uint32_t open_count = 0;     // Of its connections.
+    std::uint32_t open_count = 0;                    // Of its connections.
+    std::uint32_t last_connection_index = kNoIndex;  // While the receivers are loaded.
     std::int64_t last_post_slot = 0;  // Up to the end of the last window of compute_offer.
   };
 
@@ -104,6 +114,11 @@ class StepReplay {
     std::uint32_t connection_index = 0;
     bool is_posted = false;
     bool is_owed = false;
+  };
+
+  struct Placement {
+    std::uint32_t write_index;
+    std::uint32_t size;
   };
 
   struct ReceiverWindow : UndecidedWindow {
@@ -141,20 +156,18 @@ class StepReplay {
           reader.get_entry().size;
     }
     const auto first_connection = static_cast<std::uint32_t>(connections_.size());
-    FlatMap<std::uint32_t> connection_indexes;
     for (std::uint32_t index = 0; index < write_count; ++index) {
       if (writes_[first_write + index].unplaced_size == 0) {
         continue;
       }
       const workload::PlannedWrite write =
           context_.plan->get_incoming_write(step, record.nic, index);
-      const std::uint32_t* connection_index = connection_indexes.find(write.source);
-      if (connection_index == nullptr) {
-        connection_index = &connection_indexes.insert(
-            write.source, static_cast<std::uint32_t>(connections_.size()));
+      std::uint32_t& connection_index = senders_[write.source].last_connection_index;
+      if (connection_index == kNoIndex || connection_index < first_connection) {
+        connection_index = static_cast<std::uint32_t>(connections_.size());
         connections_.push_back({write.source, static_cast<std::uint32_t>(receivers_.size())});
       }
-      writes_[first_write + index].connection_index = *connection_index;
+      writes_[first_write + index].connection_index = connection_index;
       const Picoseconds post_time = record.get_times(index).post_time;
       const Picoseconds owing_time = post_time + compute_owing_delay(context_, write);
       // The last of equal slots is applied first.
@@ -229,16 +242,37 @@ class StepReplay {
     }
   }
 
-  void apply_placements(Receiver& receiver, std::int64_t end_slot) {
+  // Moves the placements before `end_slot` to `placements_`.
+  void read_placements(Receiver& receiver, std::int64_t end_slot) {
     PlacementSeries::Reader& reader = receiver.reader;
     for (; reader.has_entry() && reader.get_entry().slot < end_slot; reader.advance()) {
-      const std::int64_t size = reader.get_entry().size;
-      Write& write = writes_[receiver.first_write + reader.get_entry().write_index];
-      Connection& connection = connections_[write.connection_index];
-      receiver.windows.add_placement(size);
-      receiver.last_open_slot = reader.get_entry().slot;
+      const PlacementSeries::Entry& entry = reader.get_entry();
+      receiver.windows.add_placement(entry.size);
+      receiver.last_open_slot = entry.slot;
+      placements_.push_back({receiver.first_write + entry.write_index, entry.size});
+      prefetch_line(&writes_[placements_.back().write_index]);
+    }
+  }
+
+  // A placement's write, connection and route are three dependent cache misses, so each is loaded
+  // for a whole batch before the next.
+  void apply_placements() {
+    for (const Placement& placement : placements_) {
+      const Connection& connection = connections_[writes_[placement.write_index].connection_index];
+      prefetch_line(&connection.source);
+      prefetch_line(&connection.owed_backlog);
+    }
+    for (std::size_t index = 0; backlogs_ && index < placements_.size(); ++index) {
+      const Write& write = writes_[placements_[index].write_index];
+      backlogs_->prefetch_route(connections_[write.connection_index].route);
+    }
+    for (const Placement& placement : placements_) {
+      const std::int64_t size = placement.size;
+      Write& write = writes_[placement.write_index];
       write.unplaced_size -= size;
       if (write.is_posted) {
+        Connection& connection = connections_[write.connection_index];
+        Receiver& receiver = receivers_[connection.receiver_index];
         add_posted_backlog(connection, -size);
         add_owed_backlog(receiver, connection, write.is_owed ? -size : 0);
         if (write.unplaced_size == 0 && --connection.open_count == 0) {
@@ -247,6 +281,7 @@ class StepReplay {
         }
       }
     }
+    placements_.clear();
   }
 
   // The rate of the connections that stay open in the window from `slot` on. Each gets the lesser
@@ -306,11 +341,15 @@ class StepReplay {
     }
     std::int64_t next_slot = events_.empty() ? kNoSlot : events_.back().slot;
     for (Receiver* receiver : active_receivers_) {
-      apply_placements(*receiver, slot);
+      read_placements(*receiver, slot);
+      if (placements_.size() >= kPlacementBatchSize) {
+        apply_placements();
+      }
       if (receiver->reader.has_entry()) {
         next_slot = std::min(next_slot, receiver->reader.get_entry().slot + 1);
       }
     }
+    apply_placements();
     return next_slot;
   }
 
@@ -386,6 +425,7 @@ class StepReplay {
   std::vector<WriteEvent> events_;  // Those that are not applied yet, with the earliest last.
   std::vector<ReceiverWindow> undecided_windows_;  // The same.
   std::size_t unseen_event_count_ = 0;  // The first of `events_`, which `senders_` lacks.
+  std::vector<Placement> placements_;   // Read, but not applied yet.
   std::vector<Receiver> receivers_;
   std::vector<Receiver*> active_receivers_;
   std::int64_t first_window_slot_ = 0;  // Earlier windows are of another segment.

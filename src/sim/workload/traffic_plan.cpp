@@ -65,6 +65,14 @@ TrafficPlan::TrafficPlan(const Scenario& scenario, const Topology& topology)
                                 ? 0
                                 : static_cast<std::uint32_t>(writes_per_edge),
          .has_edge_sizes = block.pattern == TrafficPattern::kList || block.has_graph()});
+    Block& planned_block = blocks_.back();
+    for (std::uint32_t member = 0; block.pattern == TrafficPattern::kList &&
+                                   member < planned_block.layout.get_members().size();
+         ++member) {
+      planned_block.list_loads.push_back(
+          {sum_list_load(planned_block, member, EdgeDirection::kOutgoing),
+           sum_list_load(planned_block, member, EdgeDirection::kIncoming)});
+    }
   }
   index_segments(scenario.fabric.get_nic_count());
   for (const Segment& segment : segments_) {
@@ -410,10 +418,20 @@ TrafficLoad TrafficPlan::compute_load(const Segment& segment, EdgeDirection dire
     load.packet_count = write_count * block.sizes.compute_mean_packet_count(mtu);
     return load;
   }
+  return block.list_loads[segment.member].at(static_cast<std::size_t>(direction));
+}
+
+TrafficLoad TrafficPlan::sum_list_load(const Block& block, std::uint32_t member,
+                                       EdgeDirection direction) const {
+  const std::uint32_t mtu = scenario_->transport.mtu;
+  const std::uint32_t edge_count = block.layout.get_edge_count(member, direction);
+  const std::uint32_t writes_per_edge = block.writes_per_edge;
+  TrafficLoad load{.write_count = std::uint64_t{edge_count} * writes_per_edge,
+                   .connection_count = edge_count};
   // Rows are sorted by source and destination, so the rows of one connection are adjacent.
   PeerEdge previous;
   for (std::uint32_t index = 0; index < edge_count; ++index) {
-    const PeerEdge edge = block.layout.get_edge(segment.member, direction, index);
+    const PeerEdge edge = block.layout.get_edge(member, direction, index);
     load.payload_bytes += static_cast<double>(edge.size) * writes_per_edge;
     load.packet_count += static_cast<double>(count_packets(edge.size, mtu)) * writes_per_edge;
     if (previous.source == edge.source && previous.destination == edge.destination) {

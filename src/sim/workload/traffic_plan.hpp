@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -193,7 +194,8 @@ class TrafficPlan {
   struct Block {
     PeerLayout layout;
     WriteSizes sizes;
-    TrafficLoad load{};  // Of a step that posts the block.
+    TrafficLoad load{};                                    // Of a step that posts the block.
+    std::vector<std::array<TrafficLoad, 2>> list_loads{};  // Of a list, by member and direction.
     std::uint64_t jitter_seed;
     std::uint64_t compute_seed;
     std::uint32_t writes_per_edge;  // 0 for a collective, where it depends on the group.
@@ -216,6 +218,8 @@ class TrafficPlan {
                                             EdgeDirection direction, std::uint32_t index) const;
   [[nodiscard]] TrafficLoad compute_load(std::span<const NicId> nics,
                                          EdgeDirection direction) const;
+  [[nodiscard]] TrafficLoad sum_list_load(const Block& block, std::uint32_t member,
+                                          EdgeDirection direction) const;
   void index_segments(std::uint32_t nic_count);
 
   enum class Locality : std::uint8_t { kUnknown, kWithinLeaves, kBetweenLeaves };

@@ -108,6 +108,9 @@ class ForecastTest(ClusterTestCase):
         run = f"out/{samples[-1]['run']}"
         digest = self.compute_digest(f"{run}/scenario.toml")
         self.assertEqual(digest, self.read_summary(run)["digest"])
+        self.assertFalse((self.directory / run / "suspects.csv").exists())
+        self.run_spray("run", f"{run}/scenario.toml", "--output=repeated")
+        self.assertTrue((self.directory / "repeated/suspects.csv").exists())
 
     def test_resume_computes_only_the_missing_samples(self) -> None:
         self.run_forecast("--workers=2")
