@@ -18,6 +18,24 @@ std::uint64_t EventSample::hash_route(const RouteEvents& events) const {
       mix_bits(epoch * kMaxPlaneCount + events.plane + (std::uint64_t{events.core_code} << 56)));
 }
 
+// The hashes are uniform up to the last, so a linear search from the expected index is short.
+std::ptrdiff_t EventSample::find_route_index(std::span<const RouteEvents> routes,
+                                             std::uint64_t hash) const {
+  const std::uint64_t last_hash = routes.empty() ? 0 : hash_route(routes.back());
+  if (routes.empty() || hash > last_hash) {
+    return std::ssize(routes);
+  }
+  auto route = routes.begin() +
+               static_cast<std::ptrdiff_t>((hash >> 32) * routes.size() / ((last_hash >> 32) + 1));
+  while (hash_route(*route) < hash) {
+    ++route;
+  }
+  while (route != routes.begin() && hash_route(route[-1]) >= hash) {
+    --route;
+  }
+  return route - routes.begin();
+}
+
 void EventSample::add_events(const RouteEvents& events) {
   add_routes({&events, 1}, events.count);
   // The number of routes would depend on the order of thinning and of lengthening epochs.
@@ -34,8 +52,7 @@ void EventSample::add_routes(std::span<const RouteEvents> routes, std::uint64_t 
   stratum.event_count += event_count;
   for (const RouteEvents& events : routes) {
     const std::uint64_t hash = hash_route(events);
-    const auto route = std::ranges::lower_bound(
-        stratum.routes, hash, {}, [&](const RouteEvents& entry) { return hash_route(entry); });
+    const auto route = stratum.routes.begin() + find_route_index(stratum.routes, hash);
     if (route != stratum.routes.end() && hash_route(*route) == hash) {
       route->count += events.count;
       route->congestion = std::max<std::uint32_t>(route->congestion, events.congestion) & 3U;

@@ -83,6 +83,9 @@ class EventSample {
   static constexpr std::uint32_t kMinRouteCount = 2;
 
   [[nodiscard]] std::uint64_t hash_route(const RouteEvents& events) const;
+  // Of the first of a stratum's `routes` whose hash is at least `hash`.
+  [[nodiscard]] std::ptrdiff_t find_route_index(std::span<const RouteEvents> routes,
+                                                std::uint64_t hash) const;
   // `routes` are of one stratum, and stand for `event_count` events.
   void add_routes(std::span<const RouteEvents> routes, std::uint64_t event_count);
   // Applies max_route_count_, and returns the number of routes.

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "analysis/suspects/model_search.hpp"
 #include "base/portable_math.hpp"
@@ -82,11 +83,13 @@ std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
   }
   std::vector<SiteId> links = components.list_inner_links(components.get_site(component));
   const std::map<LinkPair, PairCounts> pairs = count_pairs(table, hypotheses, links);
-  std::set<LinkPair> affected_pairs;
+  std::map<SiteId, std::vector<SiteId>>
+      affected_partners;                 // The other links of its affected pairs.
   std::map<SiteId, double> link_counts;  // Of the unaffected packets of the other pairs.
   for (const auto& [pair, counts] : pairs) {
     if (counts.events > kMaxStrayShare * hypothesis.probability * counts.unaffected) {
-      affected_pairs.insert(pair);
+      affected_partners[pair.first].push_back(pair.second);
+      affected_partners[pair.second].push_back(pair.first);
     } else {
       link_counts[pair.first] += counts.unaffected;
       link_counts[pair.second] += counts.unaffected;
@@ -104,12 +107,16 @@ std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
   double best_score = has_untested_pairs ? -HUGE_VAL : -kConfirmationMargin;
   std::set<SiteId> best_links;
   for (const SiteId first : std::span(links).first(std::min(links.size(), kMaxStartCount))) {
-    std::set healthy_links{first};
+    std::set<SiteId> healthy_links;
+    std::unordered_set<SiteId> excluded_links;
+    const auto add_link = [&](SiteId link) {
+      healthy_links.insert(link);
+      excluded_links.insert(affected_partners[link].begin(), affected_partners[link].end());
+    };
+    add_link(first);
     for (const SiteId link : links) {
-      if (std::ranges::none_of(healthy_links, [&](SiteId other) {
-            return affected_pairs.contains(std::minmax(link, other));
-          })) {
-        healthy_links.insert(link);
+      if (!excluded_links.contains(link)) {
+        add_link(link);
       }
     }
     double score = -compute_log_binomial(links.size(), healthy_links.size());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/suspects/symptoms.hpp"
+#include "base/parallel.hpp"
 
 namespace spray::suspects {
 namespace {
@@ -68,49 +69,60 @@ BySignal<double> bound_survivals(const Scenario& scenario, const ObservationTabl
 }  // namespace
 
 ModelErrors::ModelErrors(const Scenario& scenario, const ObservationTable& table,
-                         const Model& model)
+                         const Model& model, std::uint32_t thread_count)
     : table_(table),
       plane_count_(scenario.fabric.plane_count),
       blur_time_(2 * scenario.fabric.get_unloaded_round_trip() + scenario.fabric.signal_delay +
                  3 * scenario.fabric.get_min_rate().compute_serialization_delay(
                          scenario.fabric.port_buffer_size)) {
+  std::vector<std::pair<const ComponentId, Finding>*> entries;
   for (const auto& [component, hypotheses] : model) {
-    Finding& finding = findings_[component];
-    // The links of a switch can each have more of its events than one of its hypotheses has.
-    const ComponentIndex& components = table.get_components();
-    const bool is_switch =
-        components.get_depth(components.get_site(component)) < ComponentIndex::kLinkDepth &&
-        !components.spans_planes(component);
-    const double event_weight =
-        is_switch || is_pooled(components.get_component(component)) ? 1 / kMinEventShare : 1.0;
-    bool has_outage = false;
-    for (const Hypothesis& hypothesis : hypotheses) {
-      const Cause cause = classify_cause(scenario, table, hypothesis);
-      const Signal signal = hypothesis.population.signal;
-      Picoseconds duration{0};
-      if (signal == Signal::kPortSlow) {
-        for (const EventId id : hypothesis.events) {
-          duration = std::max(duration, table.get_events()[id].duration);
-        }
-      }
-      finding.influences.push_back({&hypothesis, cause == Cause::kFault, duration,
-                                    bound_survivals(scenario, table, hypothesis, cause)});
-      if (cause == Cause::kFault) {
-        has_outage |= components.is_link_component(component) &&
-                      !is_pooled(components.get_component(component)) &&
-                      count_outages(scenario, table, hypothesis) != 0;
-        finding.weight +=
-            static_cast<double>(hypothesis.events.size()) *
-            (is_port_signal(signal)                              ? kPortWeight
-             : table.is_sampled() && !is_reported_signal(signal) ? kLoggedWeight * event_weight
-                                                                 : event_weight);
+    entries.push_back(&*findings_.try_emplace(findings_.end(), component));
+  }
+  run_in_parallel(entries.size(), thread_count, [&](std::size_t index) {
+    auto& [component, finding] = *entries[index];
+    finding = make_finding(scenario, component, model.at(component));
+  });
+  set_downtime_ends();
+}
+
+ModelErrors::Finding ModelErrors::make_finding(const Scenario& scenario, ComponentId component,
+                                               std::span<const Hypothesis> hypotheses) const {
+  Finding finding;
+  // The links of a switch can each have more of its events than one of its hypotheses has.
+  const ComponentIndex& components = table_.get_components();
+  const bool is_switch =
+      components.get_depth(components.get_site(component)) < ComponentIndex::kLinkDepth &&
+      !components.spans_planes(component);
+  const double event_weight =
+      is_switch || is_pooled(components.get_component(component)) ? 1 / kMinEventShare : 1.0;
+  bool has_outage = false;
+  for (const Hypothesis& hypothesis : hypotheses) {
+    const Cause cause = classify_cause(scenario, table_, hypothesis);
+    const Signal signal = hypothesis.population.signal;
+    Picoseconds duration{0};
+    if (signal == Signal::kPortSlow) {
+      for (const EventId id : hypothesis.events) {
+        duration = std::max(duration, table_.get_events()[id].duration);
       }
     }
-    if (has_outage) {
-      add_downtimes(finding);
+    finding.influences.push_back({&hypothesis, cause == Cause::kFault, duration,
+                                  bound_survivals(scenario, table_, hypothesis, cause)});
+    if (cause == Cause::kFault) {
+      has_outage |= components.is_link_component(component) &&
+                    !is_pooled(components.get_component(component)) &&
+                    count_outages(scenario, table_, hypothesis) != 0;
+      finding.weight +=
+          static_cast<double>(hypothesis.events.size()) *
+          (is_port_signal(signal)                               ? kPortWeight
+           : table_.is_sampled() && !is_reported_signal(signal) ? kLoggedWeight * event_weight
+                                                                : event_weight);
     }
   }
-  set_downtime_ends();
+  if (has_outage) {
+    add_downtimes(finding);
+  }
+  return finding;
 }
 
 void ModelErrors::add_downtimes(Finding& finding) const {

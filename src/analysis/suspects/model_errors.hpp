@@ -13,7 +13,8 @@ namespace spray::suspects {
 class ModelErrors {
  public:
   // The arguments must outlive it.
-  ModelErrors(const Scenario& scenario, const ObservationTable& table, const Model& model);
+  ModelErrors(const Scenario& scenario, const ObservationTable& table, const Model& model,
+              std::uint32_t thread_count);
 
   // The least probability that no fault that is better established than `component` causes the
   // event. While it lasts, a link's outage is better established than a switch's or plane's fault.
@@ -51,6 +52,8 @@ class ModelErrors {
     std::vector<Downtime> downtimes;  // Only of a link that had an outage.
   };
 
+  [[nodiscard]] Finding make_finding(const Scenario& scenario, ComponentId component,
+                                     std::span<const Hypothesis> hypotheses) const;
   void add_downtimes(Finding& finding) const;
   void set_downtime_ends();
 

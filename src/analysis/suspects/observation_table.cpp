@@ -93,46 +93,50 @@ void ObservationTable::set_all_exposures(const SlotEvents& slot_events,
 ObservationTable::SlotEvents ObservationTable::index_components() {
   // By component: first its event count, then its slot.
   std::vector<std::uint32_t> slots(components_.get_id(components_.get_site_count()));
+  constexpr std::size_t kTypicalComponentCount = 18;
+  route_components_.reserve(kTypicalComponentCount * log_.events.size());
   route_offsets_.push_back(0);
   for (const Event& event : log_.events) {
-    std::uint32_t offset = route_offsets_.back();
-    components_.visit_components(event.route, event.plane, [&](ComponentId id, SideMask) {
-      ++slots[id];
-      ++offset;
+    // Until the slots are known, `slot` is the component.
+    components_.visit_components(event.route, event.plane, [&](ComponentId id, SideMask sides) {
+      route_components_.push_back({id, 0, sides & 3U});
     });
-    route_offsets_.push_back(offset);
+    route_offsets_.push_back(static_cast<std::uint32_t>(route_components_.size()));
   }
-  const auto get_exposure_count = [&](ComponentId id) {
-    return components_.is_link_component(id) ? 2U : 1U;
-  };
+  for (const RouteComponent& entry : route_components_) {
+    ++slots[entry.slot];
+  }
   struct Position {
     std::uint32_t event_index;
     std::uint32_t exposure_index;
+    std::uint32_t exposure_count;  // Of each event.
   };
   std::vector<Position> positions;  // By slot, of its next event.
   std::vector<std::uint32_t> offsets{0};
   std::uint32_t exposure_count = 0;
   for (ComponentId id = 0; id < slots.size(); ++id) {
     if (slots[id] != 0) {
-      positions.push_back({offsets.back(), exposure_count});
+      positions.push_back(
+          {offsets.back(), exposure_count, components_.is_link_component(id) ? 2U : 1U});
       offsets.push_back(offsets.back() + slots[id]);
-      exposure_count += slots[id] * get_exposure_count(id);
+      exposure_count += slots[id] * positions.back().exposure_count;
       slots[id] = static_cast<std::uint32_t>(slot_components_.size());
       slot_components_.push_back(id);
     }
   }
   exposures_ = std::make_unique_for_overwrite<Exposure[]>(exposure_count);  // NOLINT(*-c-arrays)
-  route_components_.reserve(offsets.back());
+  for (RouteComponent& entry : route_components_) {
+    entry.slot = slots[entry.slot];
+  }
   std::vector<ComponentEvent> events(offsets.back());
   for (EventId id = 0; id < log_.events.size(); ++id) {
-    components_.visit_components(
-        log_.events[id].route, log_.events[id].plane, [&](ComponentId component, SideMask sides) {
-          Position& position = positions[slots[component]];
-          route_components_.push_back(
-              {slots[component], position.exposure_index & (UINT32_MAX >> 2), sides & 3U});
-          events[position.event_index++] = route_components_.back().make_event(id);
-          position.exposure_index += get_exposure_count(component);
-        });
+    for (std::uint32_t index = route_offsets_[id]; index < route_offsets_[id + 1]; ++index) {
+      RouteComponent& entry = route_components_[index];
+      Position& position = positions[entry.slot];
+      entry.exposure_index = position.exposure_index & (UINT32_MAX >> 2);
+      events[position.event_index++] = entry.make_event(id);
+      position.exposure_index += position.exposure_count;
+    }
   }
   return {std::move(events), std::move(offsets)};
 }

@@ -4,6 +4,8 @@
 #include <bit>
 #include <numeric>
 
+#include "base/binary_search.hpp"
+
 namespace spray::suspects {
 
 StripeIndex::StripeIndex(const ComponentIndex& components, std::span<const LoggedStripe> stripes)
@@ -54,14 +56,10 @@ void PacketCounter::count_packets(ComponentId component, Signal signal) {
   site_counts_ = std::bit_cast<SideCounts>(site_counts);
 }
 
-// A binary search without branches, which would be mispredicted.
 std::size_t PacketCounter::find_position(std::uint32_t stripe_count) const {
-  std::size_t position = 0;
-  for (std::size_t count = crossings_.size(); count != 0; count /= 2) {
-    const bool is_before = crossings_[position + count / 2].stripe_index < stripe_count;
-    position += (count - count / 2) * static_cast<std::size_t>(is_before);
-  }
-  return position;
+  return find_partition_index(crossings_, [&](StripeIndex::Crossing crossing) {
+    return crossing.stripe_index < stripe_count;
+  });
 }
 
 std::uint32_t PacketCounter::sum_counts(const SideCounts& counts, SideMask sides) const {

@@ -12,6 +12,7 @@
 #include "analysis/suspects/model_errors.hpp"
 #include "analysis/suspects/model_search.hpp"
 #include "analysis/suspects/symptoms.hpp"
+#include "base/parallel.hpp"
 #include "base/portable_math.hpp"
 
 namespace spray::suspects {
@@ -64,8 +65,9 @@ class SuspectFinder {
       : scenario_(scenario),
         table_(table),
         components_(table.get_components()),
-        search_(table, thread_count),
-        errors_(scenario, table, search_.get_model()) {}
+        thread_count_(table.get_events().size() < kMinParallelEventCount ? 1 : thread_count),
+        search_(table, thread_count_),
+        errors_(scenario, table, search_.get_model(), thread_count_) {}
 
   std::vector<Suspect> list_suspects() {
     assess_model();
@@ -73,12 +75,13 @@ class SuspectFinder {
     discount_known_rivals();
     discount_common_failures();
     remove_explained_candidates();
-    std::vector<Suspect> suspects;
-    for (const Assessment& assessment : assessments_) {
-      suspects.push_back(describe_fault(scenario_, table_, assessment.hypotheses));
-      suspects.back().is_confirmed = assessment.is_confirmed();
-      suspects.back().candidates = list_candidates(assessment);
-    }
+    std::vector<Suspect> suspects(assessments_.size());
+    run_in_parallel(suspects.size(), thread_count_, [&](std::size_t index) {
+      const Assessment& assessment = assessments_[index];
+      suspects[index] = describe_fault(scenario_, table_, assessment.hypotheses);
+      suspects[index].is_confirmed = assessment.is_confirmed();
+      suspects[index].candidates = list_candidates(assessment);
+    });
     return suspects;
   }
 
@@ -453,6 +456,7 @@ class SuspectFinder {
   const Scenario& scenario_;
   const ObservationTable& table_;
   const ComponentIndex& components_;
+  std::uint32_t thread_count_;
   ModelSearch search_;
   ModelErrors errors_;
   std::vector<Assessment> assessments_;
