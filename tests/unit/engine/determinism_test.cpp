@@ -229,6 +229,30 @@ TEST(DeterminismTest, SuspendedWindowsDoNotChangeResults) {
   expect_same_results(run_staged(scenario, 3), run_staged(scenario, 1));
 }
 
+TEST(DeterminismTest, PlainSenderDoesNotChangeResults) {
+  std::uint32_t plain_count = 0;
+  const auto check = [&](Scenario scenario) {
+    if (!scenario.fabric.has_pods()) {
+      scenario.fabric.spine_count = std::max(scenario.fabric.spine_count, 33U);
+    }
+    Model model(scenario);
+    if (model.environment.profile.has_plain_sender) {
+      ++plain_count;
+      const RunSummary actual = run_model(model);
+      model.environment.profile.has_plain_sender = false;
+      expect_same_results(actual, run_model(model));
+    }
+  };
+  for (const char* assignment : {"fabric.trimming=false", "hardware.preset=typical"}) {
+    check(make_congested_scenario({"fabric.planes=8", "fabric.control_buffer=40KiB",
+                                   "traffic.0.size=300KiB", "fault.1.silent=true", assignment}));
+  }
+  EXPECT_EQ(plain_count, 2);
+  check_random_scenarios(2'000'000, 100, check);
+  check_random_scenarios(fuzz::kFirstTieredSeed + 2000, 50, check);
+  EXPECT_GE(plain_count, 20);
+}
+
 TEST(DeterminismTest, VectorInstructionsDoNotChangeResults) {
   const auto check = [](const Scenario& scenario) {
     Model model(scenario);

@@ -65,7 +65,7 @@ class SchedulerTest : public testing::Test {
             .all_to_all = {.group_size = kNicCount, .rank = source, .peer_rank = peer}};
   }
   void post_write(const WriteRequest& request) {
-    scheduler_.add_write(profile_, kSource, {request.destination}, request, request.priority, 0);
+    scheduler_.add_write(profile_, kSource, request.destination, request, request.priority, 0);
   }
   std::vector<std::uint32_t> take_turns(std::size_t count, bool are_peers_full = false) {
     std::vector<std::uint32_t> peers(count);
@@ -155,14 +155,14 @@ TEST_F(SchedulerTest, BlockedConnectionMakesUpAtMostFourTurns) {
   post_write({.destination = 5, .size = 1 << 26});
   scheduler_.suspend_first();
   take_turns(100);
-  scheduler_.queue_connection({4});
+  scheduler_.queue_connection(4);
   EXPECT_THAT(std::ranges::count(take_turns(20), 4), testing::AnyOf(12, 13));
 }
 
 TEST_F(SchedulerTest, ShortenedWaitEndsOnce) {
   post_write({.destination = 4, .size = 1 << 20});
   scheduler_.delay_first(Picoseconds{20});
-  scheduler_.shorten_wait({4}, Picoseconds{10});
+  scheduler_.shorten_wait(4, Picoseconds{10});
   scheduler_.advance_time(Picoseconds{10});
   ASSERT_TRUE(scheduler_.has_queued_connection());
   scheduler_.advance_time(Picoseconds{20});
@@ -223,7 +223,7 @@ class AllToAllBesideBulkTest : public testing::Test {
       stripe_counts[request.destination] =
           kRoundCount * (request.destination == kBulkPeer ? kBulkRatio : 1);
       request.size = std::uint64_t{stripe_counts[request.destination]} * kStripeSize;
-      scheduler.add_write(profile_, 0, {request.destination}, request, Priority::kNormal, 0);
+      scheduler.add_write(profile_, 0, request.destination, request, Priority::kNormal, 0);
       take_turns(turns_per_post);
     }
     take_turns(INT_MAX);
