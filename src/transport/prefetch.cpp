@@ -59,7 +59,6 @@ void Sender::prefetch_state(PrefetchLevel level, const LinkDirectory& directory,
     const SendConnection& connection = connections_[index];
     if (level == PrefetchLevel::kRecords) {
       prefetch_object(connection);
-      scheduler_.prefetch_connection(index);
       prefetch_policies(index);
     } else if (connection.writes.has_unsent_packets()) {
       prefetch_object(writes_[connection.writes.get_current_index()]);
@@ -68,7 +67,7 @@ void Sender::prefetch_state(PrefetchLevel level, const LinkDirectory& directory,
   if (level != PrefetchLevel::kWindows) {
     scheduler_.visit_next_connections(turn_count, prefetch_turn);
   }
-  if (level != PrefetchLevel::kRecords && directory.has_remote_lists()) {
+  if (level != PrefetchLevel::kRecords && directory.has_long_lists()) {
     scheduler_.visit_next_connections(turn_count, [&](std::uint32_t index) {
       const PeerLinks links = connections_[index].paths.links;
       level == PrefetchLevel::kDependents ? directory.prefetch_leaf(links)
@@ -88,7 +87,6 @@ void Sender::prefetch_ack_state(PrefetchLevel level, const AckFields& ack) const
     paths_.visit([&](const auto& policy) { return policy.prefetch_stripe(stripe_id); });
   } else if (level == PrefetchLevel::kDependents) {
     prefetch_object(connections_[stripe.connection_index]);
-    scheduler_.prefetch_connection(stripe.connection_index);
     prefetch_policies(stripe.connection_index);
     paths_.visit([&](const auto& policy) { return policy.prefetch_report(stripe, ack); });
   } else if (level == PrefetchLevel::kWindows) {

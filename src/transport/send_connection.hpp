@@ -1,7 +1,9 @@
 #pragma once
 
+#include "transport/congestion/grant_pacer.hpp"
 #include "transport/path/peer_paths.hpp"
 #include "transport/recovery/connection_liveness.hpp"
+#include "transport/scheduling/scheduler_entry.hpp"
 #include "transport/sequence_heap.hpp"
 #include "transport/write_queue.hpp"
 
@@ -45,6 +47,10 @@ struct alignas(16) SendConnection {
   // A write without an all-to-all hint was posted since it last had no unsent packets.
   bool has_unhinted_write : 1 = false;
   bool has_fan_in : 1 = false;  // The writes of its first burst had that hint.
+
+  // A table of their own would cost each turn and each ACK another page.
+  SchedulerEntry scheduler_entry;
+  GrantPacer grant_pacer;  // Only with the GrantController.
 
   [[nodiscard]] NicId get_key() const { return paths.peer; }
   [[nodiscard]] std::uint8_t get_priority_flag() const {
@@ -122,6 +128,6 @@ struct alignas(16) SendConnection {
     return true;
   }
 };
-static_assert(sizeof(SendConnection) == 112);
+static_assert(sizeof(SendConnection) == 144);
 
 }  // namespace spray::transport

@@ -16,7 +16,7 @@ bool Sender::must_wait_for_cores(NicContext& nic, std::uint32_t connection_index
   const float phase = connection.is_starting && connection.flight.packet_count == 0
                           ? static_cast<float>(offset) / static_cast<float>(nic_count)
                           : 1;
-  return !core_pacer_.admit_stripe(nic, get_ranked_index(connection_index),
+  return !core_pacer_.admit_stripe(nic, {connection_index, connection.rank},
                                    phase / scheduler_.get_share(connection_index), opportunity.now);
 }
 

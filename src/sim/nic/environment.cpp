@@ -8,7 +8,7 @@ namespace {
 // The constants are measured: hash tables, schedulers and records of packets in flight.
 std::uint64_t estimate_transport_memory_size(const workload::TrafficLoad& outgoing,
                                              const workload::TrafficLoad& incoming) {
-  constexpr std::uint64_t kSendConnectionOverhead = 54;
+  constexpr std::uint64_t kSendConnectionOverhead = 22;
   constexpr std::uint64_t kQueuedWriteOverhead = 16;
   constexpr std::uint64_t kReceiveConnectionSize = 44;
   return outgoing.connection_count * (sizeof(transport::SendConnection) + kSendConnectionOverhead) +

@@ -9,7 +9,7 @@
 
 namespace spray::transport {
 
-// Decides how fast each connection of one NIC sends. ControllerBase describes the interface.
+// Decides how fast each connection of one NIC sends. ControllerDefaults has the interface.
 using CongestionController = PolicyVariant<GrantController, HostController, NsccController,
                                            DcqcnController, DctcpController>;
 

@@ -1,15 +1,17 @@
 #pragma once
 
+#include <span>
+
 #include "base/prefetch.hpp"
 #include "transport/congestion_feedback.hpp"
 #include "transport/nic_context.hpp"
 #include "transport/policy_registry.hpp"
+#include "transport/send_connection.hpp"
 
 namespace spray::transport {
 
-// The base of a congestion controller, which limits the connections of one NIC. `State` is its
-// trivially copyable state of one connection. A controller hides the defaults that do not suit it,
-// and adds:
+// A congestion controller limits the connections of one NIC. It hides the defaults that do not suit
+// it, and adds:
 //
 //   static constexpr std::string_view kName;  // Its value of `congestion_control`.
 //   SendLimit get_limit(const Profile&, index, in_flight_count, now) const;
@@ -17,8 +19,7 @@ namespace spray::transport {
 //   bool handle_feedback(NicContext&, index, const CongestionFeedback&, now);
 //   // In packets a round trip.
 //   float get_window_size(const Profile&, index) const;
-template <typename State>
-class ControllerBase {
+class ControllerDefaults {
  public:
   static constexpr std::string_view kName = "adaptive";
   // Profile::gains has their values.
@@ -33,8 +34,8 @@ class ControllerBase {
     return list_congestion_controls()[static_cast<std::size_t>(config.congestion_control)];
   }
 
-  void reserve_connections(std::uint32_t count) { states_.reserve(count); }
-  void add_connection(const Profile& profile) { states_.push_back(State(profile)); }
+  // The NIC's connections have moved.
+  static void set_connections(std::span<SendConnection> /*connections*/) {}
   // The idle connection has a new write, with WriteRequest::fan_in.
   static void resume_connection(const Profile& /*profile*/, std::uint32_t /*index*/,
                                 std::uint32_t /*fan_in*/, Picoseconds /*now*/) {}
@@ -55,6 +56,15 @@ class ControllerBase {
     return {};
   }
 
+  static void prefetch_connection(std::uint32_t /*index*/) {}
+};
+
+// The base of a controller with a table of `State`, its trivially copyable state of one connection.
+template <typename State>
+class ControllerBase : public ControllerDefaults {
+ public:
+  void reserve_connections(std::uint32_t count) { states_.reserve(count); }
+  void add_connection(const Profile& profile) { states_.push_back(State(profile)); }
   void prefetch_connection(std::uint32_t index) const { prefetch_object(states_[index]); }
   [[nodiscard]] std::size_t get_memory_size() const { return states_.get_memory_size(); }
 

@@ -8,7 +8,7 @@
 namespace spray::transport {
 
 // `congestion_control = "adaptive"` on a fabric: each connection sends at its receiver's grant.
-class GrantController : public ControllerBase<GrantPacer> {
+class GrantController : public ControllerDefaults {
  public:
   static constexpr bool kGrantsRates = true;
 
@@ -16,12 +16,16 @@ class GrantController : public ControllerBase<GrantPacer> {
     return profile.is_fabric() && profile.config.congestion_control == CongestionControl::kAdaptive;
   }
 
-  void reserve_connections(std::uint32_t count) {
-    ControllerBase::reserve_connections(count);
-    window_credits_.reserve(count);
+  void set_connections(std::span<SendConnection> connections) { connections_ = connections.data(); }
+  [[nodiscard]] GrantPacer& get_state(std::uint32_t index) {
+    return connections_[index].grant_pacer;
   }
+  [[nodiscard]] const GrantPacer& get_state(std::uint32_t index) const {
+    return connections_[index].grant_pacer;
+  }
+
+  void reserve_connections(std::uint32_t count) { window_credits_.reserve(count); }
   void add_connection(const Profile& profile) {
-    ControllerBase::add_connection(profile);
     window_credits_.emplace_back();
     if (has_deep_buffers(profile)) {
       max_divisors_.emplace_back();
@@ -92,13 +96,11 @@ class GrantController : public ControllerBase<GrantPacer> {
   }
 
   [[nodiscard]] std::size_t get_memory_size() const {
-    return ControllerBase::get_memory_size() + max_divisors_.get_memory_size() +
-           window_credits_.get_memory_size();
+    return max_divisors_.get_memory_size() + window_credits_.get_memory_size();
   }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    ControllerBase::visit_state(archive);
     archive(mark_share_, max_divisors_, window_credits_);
   }
 
@@ -122,6 +124,7 @@ class GrantController : public ControllerBase<GrantPacer> {
         std::max(std::min(static_cast<float>(credit) + change, max_credit), 0.0F));
   }
 
+  SendConnection* connections_ = nullptr;
   float mark_share_ = 0;  // Moving average over about a full window.
   // Of each pacer's lowest grant since it was idle for a drain time. Empty without deep buffers.
   FlatArray<CompactNumber> max_divisors_;

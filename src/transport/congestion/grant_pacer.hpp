@@ -21,9 +21,6 @@ inline bool has_shallow_buffers(const Profile& profile) {
 // which it is no longer in debt. Until the first grant, the rate is the line rate.
 class GrantPacer {
  public:
-  GrantPacer() = default;
-  explicit GrantPacer(const Profile& /*profile*/) {}
-
   [[nodiscard]] SendLimit get_limit(const Profile& profile, std::uint32_t in_flight_count,
                                     Picoseconds now) const;
   [[nodiscard]] GrantUsage record_transmission(const Profile& profile,

@@ -46,8 +46,11 @@ class LinkDirectory {
   // Takes one packet of that list.
   void record_list(std::uint32_t leaf, const LinkListFields& list);
 
-  // Whether some peer's leaf has several retired links.
-  [[nodiscard]] bool has_remote_lists() const { return !leaves_.empty(); }
+  // Whether so many stripes search the lists of the peers' leaves that prefetching them pays.
+  [[nodiscard]] bool has_long_lists() const {
+    constexpr std::size_t kMinLinkCount = 128;
+    return remote_links_.size() >= kMinLinkCount;
+  }
   // These two start loading what find_planes reads. The second reads what the first has loaded.
   void prefetch_leaf(PeerLinks peer_links) const {
     if (has_list(peer_links)) {

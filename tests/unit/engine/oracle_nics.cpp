@@ -20,9 +20,22 @@ std::vector<std::uint32_t> list_planes(PlaneMask mask) {
   return planes;
 }
 
-// Runs a copy of `endpoint`, which the engine calls idle, to its deadline. Only a scan or a drain
-// may be due there: other work would have depended on the link signals that the engine defers.
-void expect_idle_endpoint(nic::ClockedEndpoint<transport::Endpoint> endpoint, NicId id) {
+using Endpoint = nic::ClockedEndpoint<transport::Endpoint>;
+
+Endpoint copy_endpoint(const Endpoint& endpoint, const nic::Environment& environment, NicId id) {
+  std::vector<std::byte> state;
+  ArchiveWriter writer(state);
+  writer(const_cast<Endpoint&>(endpoint));  // NOLINT(*-const-cast): a writer only reads.
+  Endpoint copy(environment, id);
+  ArchiveReader reader(state);
+  reader(copy);
+  return copy;
+}
+
+// Runs `endpoint`, a copy of one that the engine calls idle, to its deadline. Only a scan or a
+// drain may be due there: other work would have depended on the link signals that the engine
+// defers.
+void expect_idle_endpoint(Endpoint endpoint, NicId id) {
   const Picoseconds deadline = endpoint.get_next_deadline();
   int scan_request_count = 0;
   for (transport::Stripe stripe{}; endpoint.poll_stripe(deadline, stripe);) {
@@ -72,7 +85,7 @@ void OracleNics::schedule_timer(NicId id, Picoseconds signal_time) {
   const Picoseconds deadline = nic.get_transport_deadline();
   if (deadline != kNever && nic.is_transport_idle()) {
     if (std::exchange(nic_states_[id].idle_deadline, deadline) != deadline) {
-      expect_idle_endpoint(nic.get_endpoint(), id);
+      expect_idle_endpoint(copy_endpoint(nic.get_endpoint(), model_->environment, id), id);
     }
   } else if (deadline != kNever) {
     for (const std::uint32_t plane : list_planes(model_->topology.get_location(id).plane_mask)) {

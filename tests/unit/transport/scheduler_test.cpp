@@ -48,16 +48,20 @@ TEST(ShareTableTest, HighPriorityLeavesASixteenthAtAnySize) {
 }
 
 // The scheduler of NIC 3 of 8. A connection's index is its peer.
+std::vector<SendConnection> make_connections(std::uint32_t count) {
+  std::vector<SendConnection> connections(count);
+  for (std::uint32_t index = 0; index < count; ++index) {
+    connections[index].rank = index;
+  }
+  return connections;
+}
+
 class SchedulerTest : public testing::Test {
  protected:
   static constexpr NicId kSource = 3;
   static constexpr std::uint32_t kNicCount = 8;
 
-  SchedulerTest() {
-    for (std::uint32_t index = 0; index < kNicCount; ++index) {
-      scheduler_.add_connection();
-    }
-  }
+  SchedulerTest() { scheduler_.set_connections(connections_); }
 
   static WriteRequest make_hinted_write(NicId source, NicId peer) {
     return {.destination = peer,
@@ -80,6 +84,7 @@ class SchedulerTest : public testing::Test {
   Topology topology_{
       {.host_count = kNicCount, .nics_per_host = 1, .nics_per_leaf = 1, .spine_count = 8}};
   Profile profile_{TransportConfig{}, topology_, 1};
+  std::vector<SendConnection> connections_ = make_connections(kNicCount);
   Scheduler scheduler_;
 };
 
@@ -198,9 +203,8 @@ class AllToAllBesideBulkTest : public testing::Test {
   [[nodiscard]] std::vector<NicId> run_step(bool is_bulk_first, int turns_per_post) const {
     Scheduler scheduler;
     std::vector<std::uint32_t> stripe_counts(kGroupSize + 1);
-    for (std::size_t index = 0; index < stripe_counts.size(); ++index) {
-      scheduler.add_connection();
-    }
+    std::vector<SendConnection> connections = make_connections(kGroupSize + 1);
+    scheduler.set_connections(connections);
     std::vector<NicId> peers;
     const auto take_turns = [&](int count) {
       for (; count > 0 && scheduler.has_queued_connection(); --count) {
