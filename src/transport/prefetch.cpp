@@ -87,6 +87,7 @@ void Sender::prefetch_ack_state(PrefetchLevel level, const AckFields& ack) const
     paths_.visit([&](const auto& policy) { return policy.prefetch_stripe(stripe_id); });
   } else if (level == PrefetchLevel::kDependents) {
     prefetch_object(connections_[stripe.connection_index]);
+    recovery_.get_stripes().prefetch_neighbors(stripe);
     prefetch_policies(stripe.connection_index);
     paths_.visit([&](const auto& policy) { return policy.prefetch_report(stripe, ack); });
   } else if (level == PrefetchLevel::kWindows) {
@@ -99,18 +100,25 @@ void Sender::prefetch_ack_state(PrefetchLevel level, const AckFields& ack) const
 
 void SentStripes::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
   if (level == PrefetchLevel::kQueues) {
-    queues_[0].send_order.prefetch_slots(0, queues_[0].send_order.get_size() + turn_count);
+    for (const std::uint32_t stripe_id : {queues_[0].ends.older_id, queues_[0].ends.newer_id}) {
+      if (stripe_id != kNoIndex) {
+        stripes_.prefetch_value(stripe_id);
+      }
+    }
     stripes_.prefetch_free_list();
     prefetch_elements(timers_.get_first_entries(kPrefetchedHeapSize));
   } else if (level == PrefetchLevel::kRecords) {
-    for (std::uint32_t position = 0;
-         position < std::min(2 * turn_count, queues_[0].send_order.get_size()); ++position) {
-      prefetch_object(stripes_[queues_[0].send_order[position].stripe_id]);
-    }
     for (const auto& timer : timers_.get_first_entries(3)) {
       prefetch_object(stripes_[timer.index]);
     }
     stripes_.prefetch_free_values(turn_count / 2);
+  }
+}
+
+void SentStripes::prefetch_neighbors(const SentStripe& stripe) const {
+  if (stripe.is_queued) {
+    stripes_.prefetch_value(std::min(stripe.timer_state.queue_links.older_id, get_id_bound() - 1));
+    stripes_.prefetch_value(std::min(stripe.timer_state.queue_links.newer_id, get_id_bound() - 1));
   }
 }
 

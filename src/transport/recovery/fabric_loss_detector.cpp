@@ -185,9 +185,9 @@ TimeoutResult FabricLossDetector::handle_stripe_timeout(LossRecovery& recovery,
   // itself may have been paused.
   const Picoseconds age = now - stripe.send_time - stripe.timer_jitter * profile.packet_time;
   const bool is_past_timeout =
-      stripe.due_time != kNever && (stripe.has_sibling || age >= loss_timeout ||
-                                    is_retransmission_due(recovery, context, stripe, load));
-  if (stripe.due_time != kNever && (is_past_timeout || stripe.query_count > 1) &&
+      stripe.has_own_timer && (stripe.has_sibling || age >= loss_timeout ||
+                               is_retransmission_due(recovery, context, stripe, load));
+  if (stripe.has_own_timer && (is_past_timeout || stripe.query_count > 1) &&
       prober_.has_progress_timeout(profile, connection.liveness, connection_index, loss_timeout,
                                    now)) {
     return {.has_timed_out = true};

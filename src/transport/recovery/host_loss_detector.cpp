@@ -77,7 +77,7 @@ TimeoutResult HostLossDetector::handle_stripe_timeout(LossRecovery& recovery,
   SentStripe& stripe = stripes[stripe_id];
   const Picoseconds age = now - stripe.send_time;
   // A stripe that was never queried is asked about first: the endpoint itself may have been paused.
-  if (stripe.due_time != kNever &&
+  if (stripe.has_own_timer &&
       liveness.get_stall_time(now) / profile.stall_timeout_count >= profile.config.timeout &&
       (stripe.has_sibling || age >= rtt.get_loss_timeout(profile) || stripe.query_count > 1)) {
     return {.has_timed_out = true};
@@ -101,8 +101,8 @@ TimeoutResult HostLossDetector::handle_stripe_timeout(LossRecovery& recovery,
   }
   liveness.has_queried = true;
   const Picoseconds silent_time = now - liveness.last_answer_time;
-  const Picoseconds previous_interval =
-      std::min(interval, std::max(age / 2, query_timeout)) + (now - std::min(stripe.due_time, now));
+  const Picoseconds previous_interval = std::min(interval, std::max(age / 2, query_timeout)) +
+                                        (now - std::min(stripe.get_due_time(), now));
   const bool is_first_query = stripe.query_count == 0;
   const bool is_unanswered = !is_first_query && silent_time > previous_interval;
   stripes.set_timer(stripe_id, now + interval);

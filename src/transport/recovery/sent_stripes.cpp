@@ -3,12 +3,16 @@
 namespace spray::transport {
 
 void SentStripes::release_stripe(std::uint32_t stripe_id) {
+  remove_from_queue(stripes_[stripe_id]);
   stripes_.release(stripe_id);
   update_deadline();
 }
 
 void SentStripes::set_timer(std::uint32_t stripe_id, Picoseconds due_time) {
-  stripes_[stripe_id].due_time = due_time;
+  SentStripe& stripe = stripes_[stripe_id];
+  remove_from_queue(stripe);
+  stripe.has_own_timer = true;
+  stripe.timer_state = {.due_time = due_time};
   timers_.push(due_time, stripe_id);
   next_deadline_ = std::min(next_deadline_, due_time);
 }
@@ -20,16 +24,26 @@ std::optional<std::uint32_t> SentStripes::poll_expired_stripe(Picoseconds now) {
   }
   return !timers_.is_empty() && timers_.get_top().key <= now
              ? timers_.pop().index
-             : queues_[find_expiry_time(queues_[0]) <= now ? 0 : 1].send_order[0].stripe_id;
+             : queues_[find_expiry_time(queues_[0]) <= now ? 0 : 1].ends.newer_id;
+}
+
+void SentStripes::remove_from_queue(SentStripe& stripe) {
+  if (stripe.is_queued) {
+    ExpiryQueue& queue = queues_[stripe.is_in_own_pod ? 1 : 0];
+    const auto [older_id, newer_id] = stripe.timer_state.queue_links;
+    get_links(queue, older_id).newer_id = newer_id;
+    get_links(queue, newer_id).older_id = older_id;
+    stripe.is_queued = false;
+  }
 }
 
 Picoseconds SentStripes::find_expiry_time(ExpiryQueue& queue) {
-  for (auto& send_order = queue.send_order; !send_order.is_empty(); send_order.pop_front()) {
-    const SentStripe& stripe = stripes_[send_order[0].stripe_id];
-    if (stripe.generation == send_order[0].generation && stripe.outstanding != 0 &&
-        stripe.due_time == kNever) {
+  while (queue.ends.newer_id != kNoIndex) {
+    SentStripe& stripe = stripes_[queue.ends.newer_id];
+    if (stripe.outstanding != 0) [[likely]] {
       return stripe.send_time + queue.expiry_age;
     }
+    remove_from_queue(stripe);
   }
   return kNever;
 }
@@ -38,8 +52,9 @@ void SentStripes::update_deadline() {
   next_deadline_ = std::min(find_expiry_time(queues_[0]), find_expiry_time(queues_[1]));
   for (; !timers_.is_empty(); timers_.pop()) {
     const SentStripe& stripe = stripes_[timers_.get_top().index];
-    if ((stripe.outstanding | stripe.suspected) != 0 && stripe.due_time == timers_.get_top().key) {
-      next_deadline_ = std::min(next_deadline_, stripe.due_time);
+    if ((stripe.outstanding | stripe.suspected) != 0 &&
+        stripe.get_due_time() == timers_.get_top().key) {
+      next_deadline_ = std::min(next_deadline_, stripe.timer_state.due_time);
       break;
     }
   }

@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <array>
+#include <map>
 #include <set>
 
 #include "transport/recovery/fabric_loss_detector.hpp"
@@ -20,6 +23,25 @@ TEST(SentStripesTest, OwnTimerReplacesTheCommonExpiryAge) {
   stripes.release_stripe(second_id);
   EXPECT_EQ(stripes.get_next_deadline(), 30us);
   EXPECT_EQ(stripes.poll_expired_stripe(30us), first_id);
+}
+
+TEST(SentStripesTest, OldestUnresolvedStripeSetsTheDeadline) {
+  std::array<int, 4> release_order = {0, 1, 2, 3};
+  do {
+    SentStripes stripes(10us);
+    std::map<int, std::uint32_t> ids;  // By send time in microseconds.
+    for (int time = 0; time < 4; ++time) {
+      ids[time] = stripes.add_stripe({.send_time = time * 1us, .outstanding = 1});
+    }
+    for (int position = 0; position < 4; ++position) {
+      const std::uint32_t id = ids.extract(release_order[position]).mapped();
+      stripes[id].outstanding = 0;
+      stripes.release_stripe(id);
+      EXPECT_EQ(stripes.get_next_deadline(), ids.begin()->first * 1us + 10us);
+      // It reuses the released record.
+      ids[4 + position] = stripes.add_stripe({.send_time = 4us + position * 1us, .outstanding = 1});
+    }
+  } while (std::ranges::next_permutation(release_order).found);
 }
 
 class LossTimersTest : public NicFixture {
