@@ -88,6 +88,7 @@ LogService::Mirror LogService::replace_epoch(std::uint64_t epoch) {
     channel->close();
   }
   mirror_channel_.reset();
+  is_mirror_queued_ = false;
   ended_epochs_.insert(epoch_);
   auto node = epochs_.extract(std::exchange(epoch_, epoch));
   return node ? std::move(node.mapped().mirror) : Mirror{};
@@ -108,19 +109,28 @@ void LogService::leave_run() {
 }
 
 ChannelPointer LogService::connect_to_peer(const Plan& plan, std::uint32_t member,
-                                           std::uint32_t peer) {
+                                           std::uint32_t peer, ChannelHandlers handlers) {
   const PlanMember& target = plan.members[peer];
   return channels_.emplace_back(network_.connect_to(
       target.address, compute_link_liveness(plan.members[member].liveness, target.liveness),
-      make_refusing_handlers()));
+      std::move(handlers)));
 }
 
-void LogService::extend_mirror(const Plan& plan, const Replica& replica, ExtendMirror request) {
-  Bytes message = encode_message<PeerRequest>(std::move(request));
+void LogService::extend_mirror(const Plan& plan, const Replica& replica,
+                               const MirrorSource& make_request) {
+  std::optional<ExtendMirror> request = is_mirror_queued_ ? std::nullopt : make_request();
+  if (!request) {
+    return;
+  }
+  Bytes message = encode_message<PeerRequest>(std::move(*request));
   const std::lock_guard lock(mutex_);
+  is_mirror_queued_ = true;
   if (!mirror_channel_) {
+    ChannelHandlers handlers = make_refusing_handlers();
+    handlers.handle_drain = [this] { is_mirror_queued_ = false; };
     mirror_channel_ = connect_to_peer(plan, replica.member,
-                                      plan.get_owner(plan.get_mirror_rank(replica.rank)).member);
+                                      plan.get_owner(plan.get_mirror_rank(replica.rank)).member,
+                                      std::move(handlers));
   }
   mirror_channel_->send_message(std::move(message));
 }
@@ -172,7 +182,8 @@ void LogService::send_inputs(const Plan& plan, std::uint32_t member, const Owner
     }
     Bytes message = encode_message<PeerRequest>(std::move(input));
     const std::lock_guard lock(mutex_);
-    connect_to_peer(plan, member, target)->send_message(std::move(message));
+    connect_to_peer(plan, member, target, make_refusing_handlers())
+        ->send_message(std::move(message));
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "cluster/protocol/peer_messages.hpp"
+#include "cluster/worker/mirror_writer.hpp"
 #include "cluster/worker/owner_state.hpp"
 #include "net/channel/mailbox.hpp"
 #include "net/channel/network.hpp"
@@ -32,9 +34,10 @@ class LogService {
   // Frees the data of every epoch.
   void leave_run();
 
-  // Sends `request` to the member that holds the mirror of `replica`. After a failed connection,
-  // that mirror stays as it is for the rest of the epoch.
-  void extend_mirror(const Plan& plan, const Replica& replica, ExtendMirror request);
+  // Sends what `make_request` returns to the member that holds the mirror of `replica`. It is not
+  // called while an earlier request is queued or after a failed connection, so the mirror lags on a
+  // slow link instead of filling the memory.
+  void extend_mirror(const Plan& plan, const Replica& replica, const MirrorSource& make_request);
 
   // Returns one input from each of the plan's log sources, in their order. Returns none at
   // `deadline`, when `stop_token` is triggered, or if a source has no log. Call once in an epoch.
@@ -63,12 +66,14 @@ class LogService {
   void add_input(ReplayInput input);
   // Closes the channels of the current epoch, and returns the mirror that it has received.
   Mirror replace_epoch(std::uint64_t epoch);
-  ChannelPointer connect_to_peer(const Plan& plan, std::uint32_t member, std::uint32_t peer);
+  ChannelPointer connect_to_peer(const Plan& plan, std::uint32_t member, std::uint32_t peer,
+                                 ChannelHandlers handlers);
   void send_inputs(const Plan& plan, std::uint32_t member, const OwnerState* state, Mirror mirror,
                    std::uint32_t thread_count);
 
   Network& network_;
-  std::mutex mutex_;  // Guards the other members.
+  std::atomic<bool> is_mirror_queued_ = false;
+  std::mutex mutex_;  // Guards the following members.
   std::uint64_t epoch_ = 0;
   std::map<std::uint64_t, EpochData> epochs_;
   std::set<std::uint64_t> ended_epochs_;

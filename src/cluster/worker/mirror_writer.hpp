@@ -1,12 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "cluster/protocol/peer_messages.hpp"
 
 namespace spray::cluster {
+
+using MirrorSource = std::function<std::optional<ExtendMirror>()>;
 
 // Copies the batches between one owner's own leaves from its log to another owner, for one epoch.
 // With that mirror, the survivors hold all input of a lost owner's leaves.
@@ -18,8 +21,8 @@ class MirrorWriter {
 
   MirrorWriter(const Plan& plan, std::uint32_t rank);
 
-  // Call in every round, once `log` has all leaves' output of `round`. Returns a message if one is
-  // due.
+  // Call at most once in a round, when `log` has all leaves' output of `round`. Returns a message
+  // if one is due.
   std::optional<ExtendMirror> poll_message(const LeafLog& log, std::uint64_t round,
                                            Clock::time_point now);
 
@@ -27,7 +30,7 @@ class MirrorWriter {
   std::uint64_t epoch_;
   std::vector<std::uint8_t> is_own_leaf_;
   std::uint64_t end_round_ = 0;        // Of the last message.
-  std::uint64_t new_round_count_ = 0;  // Since that message.
+  std::uint64_t new_round_count_ = 0;  // Calls since that message.
   Clock::time_point due_time_;
 };
 

@@ -6,7 +6,7 @@
 
 #include "cluster/exchange/exchange.hpp"
 #include "cluster/protocol/control_messages.hpp"
-#include "cluster/protocol/peer_messages.hpp"
+#include "cluster/worker/mirror_writer.hpp"
 #include "net/channel/mailbox.hpp"
 
 namespace spray::cluster {
@@ -21,7 +21,7 @@ struct OwnerContext {
   std::function<void(RoundData)> submit_round;
   std::function<void(RoundData)> submit_first_halves;           // On any of the engine's threads.
   std::function<void(const WorkerProgress&)> publish_progress;  // After each round.
-  std::function<void(ExtendMirror)> extend_mirror;              // See LogService for these two.
+  std::function<void(const MirrorSource&)> extend_mirror;       // See LogService for these two.
   std::function<std::vector<ReplayInput>(const std::stop_token&)> wait_for_replay_inputs;
   std::atomic<std::uint64_t> replayed_round_count = 0;  // Summed over the leaves of a LeafReplay.
   std::atomic<std::uint64_t> leading_round = 0;         // See MeshHandlers.

@@ -654,9 +654,8 @@ std::optional<RoundData> OwnerLoop::exchange_data(RoundData data) {
       [this](const Parcel& parcel) { return parcel.destination == context_.replica.rank; });
   context_.submit_round(std::move(data));
   if (plan_.mirrors_logs && progress_.round >= live_round_) {
-    if (auto message = mirror_writer_.poll_message(state_.log, progress_.round, Clock::now())) {
-      context_.extend_mirror(std::move(*message));
-    }
+    context_.extend_mirror(
+        [this] { return mirror_writer_.poll_message(state_.log, progress_.round, Clock::now()); });
   }
   while (checkpoint_writer_ && checkpoint_writer_->compress_slice() &&
          context_.round_results.is_empty()) {

@@ -19,7 +19,12 @@ using ::testing::Each;
 struct LogPeer {
   LogPeer() {
     address = network.listen_at({"127.0.0.1", 0}, [this](const auto& channel, const Bytes& bytes) {
-      logs.serve_request(channel, std::get<ReplayInput>(decode_message<PeerRequest>(bytes)));
+      auto request = decode_message<PeerRequest>(bytes);
+      if (auto* const input = std::get_if<ReplayInput>(&request)) {
+        logs.serve_request(channel, std::move(*input));
+      } else {
+        logs.serve_request(channel, std::get<ExtendMirror>(std::move(request)));
+      }
     });
   }
   LogPeer(const LogPeer&) = delete;
@@ -123,9 +128,11 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
     context.publish_progress = [this, rank](const WorkerProgress& progress) {
       result.skipped_round_counts[rank] = progress.skipped_round_count;
     };
-    context.extend_mirror = [this, rank](ExtendMirror request) {
-      peers[plan.get_mirror_rank(rank)].logs.serve_request(std::make_shared<NullChannel>(),
-                                                           std::move(request));
+    context.extend_mirror = [this, rank](const MirrorSource& make_request) {
+      if (std::optional<ExtendMirror> request = make_request()) {
+        peers[plan.get_mirror_rank(rank)].logs.serve_request(std::make_shared<NullChannel>(),
+                                                             std::move(*request));
+      }
     };
     context.wait_for_replay_inputs = [this, &peer](const std::stop_token& stop_token) {
       return peer.misses_inputs
@@ -242,6 +249,36 @@ TEST_P(LeafReplayTest, KeptLeavesOutlastAnEpochThatStopsAtAnyPointOfItsCatchUp) 
   }
   plan.leaf_owners = {0, 0, 1, 1, 2, 2, 3, 3};
   expect_undisturbed_rows(run_epoch({0, 0, 1, 1, 0, 1, 0, 1}, {0, 1}, kNoStop), 0);
+}
+
+TEST(LogServiceTest, AMirrorGetsNoFurtherMessageUntilItsHolderReads) {
+  LogPeer sender;
+  LogPeer holder;
+  std::promise<void> may_read;
+  holder.network.post_task([future = may_read.get_future().share()] { future.wait(); });
+  Plan plan;
+  plan.routing.owner_count = 2;
+  plan.members = {{0, 0, 0, sender.address, {}},
+                  {1, 1, 1, holder.address, {Milliseconds{1000}, std::chrono::minutes{10}}}};
+  plan.replicas = {{0, 0, 0}, {1, 1, 1}};
+  int request_count = 0;
+  const auto extend_mirror = [&] {
+    sender.logs.extend_mirror(plan, plan.replicas[0], [&] {
+      ++request_count;
+      return ExtendMirror{};
+    });
+  };
+  extend_mirror();
+  extend_mirror();
+  EXPECT_EQ(request_count, 1);
+
+  may_read.set_value();
+  const auto deadline = Clock::now() + std::chrono::minutes{2};
+  while (request_count < 3 && Clock::now() < deadline) {
+    std::this_thread::sleep_for(Milliseconds{1});
+    extend_mirror();
+  }
+  EXPECT_EQ(request_count, 3);
 }
 
 // A leaf sends batches to itself if it owns a core link on its packets' path.
