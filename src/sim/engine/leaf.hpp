@@ -97,8 +97,9 @@ class Leaf {
   void run_ports(const WindowRun& run, fabric::SwitchPorts& ports, Picoseconds horizon,
                  Picoseconds period, fabric::Buffer<fabric::Packet>& arrivals,
                  std::span<fabric::Buffer<fabric::Packet>> outputs);
-  void receive_stripes(const Batch& batch, Workspace& workspace);
-  void receive_packets(const Batch& batch, Workspace& workspace);
+  // These two also start loading the same part of `later_batch`.
+  void receive_stripes(const Batch& batch, const Batch& later_batch, Workspace& workspace);
+  void receive_packets(const Batch& batch, const Batch& later_batch, Workspace& workspace);
   // Takes `packets`, which have left the uplinks.
   void send_packets(fabric::Buffer<fabric::Packet>& packets, Workspace& workspace);
   void select_faults(const fabric::WindowFaults& faults, Workspace& workspace);
