@@ -120,7 +120,10 @@ class RingQueue {
   }
 
   // An emptied queue restarts at the first slot, which is likely to be cached.
-  void pop_front() { head_ = --size_ == 0 ? 0 : head_ + 1; }
+  void pop_front(std::uint32_t count = 1) {
+    size_ -= count;
+    head_ = (head_ + count) & -static_cast<std::uint32_t>(size_ != 0);
+  }
 
   [[nodiscard]] std::size_t get_memory_size() const { return values_.size() * sizeof(Value); }
 

@@ -133,7 +133,17 @@ class FlatMap {
 
   // kNoIndex if `key` is absent.
   [[nodiscard]] std::uint32_t find_value_index(std::uint32_t key) const {
-    return slots_.empty() ? kNoIndex : slots_[find_slot_index(key)].value_index;
+    if (slots_.empty()) {
+      return kNoIndex;
+    }
+    // A quarter of the keys of a full table are beyond their home slot, so that step has no branch.
+    std::size_t index = get_home_slot(key, slots_.size());
+    index += std::size_t{slots_[index].key != key} & std::size_t{slots_[index].is_used()} &
+             std::size_t{index + 1 != slots_.size()};
+    while (slots_[index].key != key && slots_[index].is_used()) {
+      index = get_next_slot(index, slots_.size());
+    }
+    return slots_[index].value_index;
   }
 
   std::vector<Slot> slots_;

@@ -66,8 +66,7 @@ void FailoverRecorder::close_slot(std::uint32_t nic_index, std::uint64_t placed_
   Receiver& receiver = receivers_[nic_index];
   if (const std::uint64_t size = placed_size - std::exchange(receiver.closed_size, placed_size);
       size != 0) {
-    const PlacementSeries::Entry entry{receiver.open_slot, static_cast<std::uint32_t>(size)};
-    receiver.record.placements.append_entries({&entry, 1});
+    receiver.record.placements.append_slot(receiver.open_slot, static_cast<std::uint32_t>(size));
   }
   if (batch_.size != 0) {
     flush_batch();

@@ -59,6 +59,17 @@ class PlacementSeries {
 
   // Takes at most kMaxBatchSize entries. Slots must not decrease.
   void append_entries(std::span<const Entry> entries);
+  // The same for one entry of a series that is not by write.
+  void append_slot(std::int64_t slot, std::uint32_t size) {
+    const std::uint64_t head = std::uint64_t{size / packet_size_} << kFlagBitCount;
+    if (slot == last_slot_ + 1 && size % packet_size_ == 0 && head < 0x80) [[likely]] {
+      last_slot_ = slot;
+      bytes_.push_back(static_cast<std::uint8_t>(head));
+    } else {
+      const Entry entry{slot, size};
+      append_entries({&entry, 1});
+    }
+  }
   // Removes the entries before `slot`.
   void drop_entries(std::int64_t slot);
 

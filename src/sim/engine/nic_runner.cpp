@@ -47,7 +47,8 @@ inline Picoseconds NicRunner::compute_wake_time(const nic::SimulatedNic& nic,
 [[gnu::noinline]] bool NicRunner::open_stripe(nic::SimulatedNic& nic, const Packet& packet,
                                               Picoseconds now, CheckedStripeCache& cache) {
   const transport::Stripe& stripe = links_->stripes.get_stripe(packet.stripe);
-  if (nic::is_client_packet(stripe.header)) [[unlikely]] {
+  if ((packet.flags & ~unsigned{PacketFlags::kEcn}) != PacketFlags::kFullSize ||
+      nic::is_client_packet(stripe.header)) [[unlikely]] {
     return false;
   }
   const bool is_plain = nic.open_plain_stripe(stripe, packet.plane, now, cache.get_entry(packet));
@@ -108,19 +109,19 @@ void NicRunner::run_nic(const NicTask& task, Picoseconds begin, Picoseconds end,
       wake_time = run_timers<true>(nic, index, wake_time, now, workspace);
       cache.check_version(nic.get_plain_version());
     }
-    bool is_checked = cache.has_entry(packet);
-    if (!is_checked && (packet.flags & ~unsigned{PacketFlags::kEcn}) == PacketFlags::kFullSize) {
+    // The flag is tested first, so that an ACK costs one mispredicted branch and not two.
+    bool is_checked = (packet.flags & PacketFlags::kFullSize) != 0;
+    if (is_checked && !cache.has_entry(packet)) {
       is_checked = open_stripe(nic, packet, now, cache);
       wake_time = select_max_time(nic.get_plain_deadline(), now);
     }
     if (is_checked) {
       const nic::CheckedStripe& checked = cache.get_entry(packet);
       const transport::Member member = get_plain_member(checked.planes, packet);
+      const auto get_header = [&]() -> auto& { return links_->get_header(packet); };
       // CheckedStripe::kAllMembers has the bit of kFullSize.
-      if ((packet.flags & checked.watched_marks) != 0 || !nic.try_place_member(
-                                                             checked, member, now, [&]() -> auto& {
-                                                               return links_->get_header(packet);
-                                                             })) [[unlikely]] {
+      if ((packet.flags & checked.watched_marks) != 0 ||
+          !nic.try_place_member(checked, member, now, get_header)) [[unlikely]] {
         place_watched_member(nic, index, checked, packet, now);
       } else if (checked.plain.is_complete()) {
         nic.complete_stripe(checked, member.index, now);

@@ -43,5 +43,15 @@ TEST(PlacementSeriesTest, TakesOneByteForASlotAtTheDefaultLineRate) {
   EXPECT_EQ(read_rows(series).back(), Row(1000, 25 * 4096, 0));
 }
 
+TEST(PlacementSeriesTest, AppendsSlotsOfAnySizeAndDistance) {
+  const std::vector<Row> rows{{1, 4096, 0}, {2, 31 * 4096, 0}, {3, 32 * 4096, 0},
+                              {4, 4097, 0}, {6, 4096, 0},      {7, 1U << 31, 0}};
+  PlacementSeries series(4096, /*is_by_write=*/false);
+  for (const auto& [slot, size, write_index] : rows) {
+    series.append_slot(slot, size);
+  }
+  EXPECT_EQ(read_rows(series), rows);
+}
+
 }  // namespace
 }  // namespace spray::metrics
