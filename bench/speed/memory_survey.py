@@ -1,5 +1,9 @@
 #!/usr/bin/env python3
-"""Compares the memory estimate of `spray check` with the peak of `spray run`, on drawn scenarios."""
+"""Compares the memory estimate of `spray check` with the peak of `spray run`, on drawn scenarios.
+
+Seeds below 10^6 are all-to-alls in small groups, with several MTUs and real payloads. The others have
+any pattern, hardware and fault.
+"""
 
 import argparse
 import os
@@ -12,11 +16,41 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 MAX_PACKET_COUNT = 12e6
+FIRST_MIXED_SEED = 10**6
 UNITS = {"KiB": 2**-10, "MiB": 1, "GiB": 2**10}
+
+
+def draw_mixed_settings(generator: random.Random) -> list[str]:
+    choose = generator.choice
+    pattern = choose(["all-to-all", "all-to-all", "all-to-all", "ring", "permutation", "all-reduce"])
+    host_count = choose([64, 128, 256] if pattern == "all-to-all" else [256, 1024, 4096])
+    peer_count = host_count - 1 if pattern == "all-to-all" else 1
+    size = int(MAX_PACKET_COUNT * 4096 / (8 * host_count * peer_count) / choose([1, 2, 8, 32]))
+    sizes = [size, size if pattern == "all-reduce" else [size // 8, size]]
+    keys = f"size={choose(sizes)}, jitter='{choose([0, 20, 100])}us'"
+    keys += ", group_size=16" if pattern == "all-reduce" else ""
+    keys += "" if pattern == "permutation" else ", placement='random'"
+    faults = [
+        "",
+        "",
+        "{target='plane', kind='down', at='20us', silent=true}",
+        "{target='leaf', kind='down', at='20us', silent=true}",
+        "{target='fabric-link', kind='down', count=40}",
+        "{target='plane', kind='drop', probability=0.01, count=8, silent=true}",
+    ]
+    return [
+        f"fabric={{hosts={host_count}, nics_per_leaf={choose([32, 64, 256])}}}",
+        f"hardware.preset={choose(['ideal', 'typical'])}",
+        f"transport.path_label={choose(['source-route', 'source-route', 'entropy'])}",
+        f"traffic.0={{pattern='{pattern}', {keys}}}",
+        f"fault=[{choose(faults)}]",
+    ]
 
 
 def draw_settings(seed: int) -> list[str]:
     generator = random.Random(seed)
+    if seed >= FIRST_MIXED_SEED:
+        return draw_mixed_settings(generator)
     mtu = generator.choice([4096, 4096, 9000, 16384, 65536])
     has_bytes = generator.random() < 0.5
     group_size = generator.choice([2, 8, 32, 64])

@@ -40,16 +40,12 @@ stagger = "9s"
 duration = "2s"
 """
 
-SHORT_WRITE_SCENARIO = """
-fabric = { hosts = 1024, nics_per_leaf = 256 }
-output = { writes = false }
-fault = [{ target = "plane", kind = "down", at = "20us", silent = true }]
-[[traffic]]
-pattern = "all-to-all"
-size = ["16kB", "256kB"]
-group_size = 8
-placement = "random"
-jitter = "20us"
+PARITY_SCENARIO = """
+fabric = { hosts = 64, nics_per_leaf = 256 }
+transport = { mtu = 9000 }
+job = { payload = "bytes" }
+traffic = [{ pattern = "all-to-all", size = "64KiB", jitter = "20us" }]
+fault = [{ target = "plane", kind = "down", at = "20us" }]
 """
 
 
@@ -70,8 +66,8 @@ class KnownIssueForecastTest(CliTestCase):
 
 class SlowKnownIssueMemoryEstimateTest(CliTestCase):
     @unittest.expectedFailure
-    def test_short_writes_with_jitter_beside_a_dead_plane(self) -> None:
-        self.write_file("job.toml", SHORT_WRITE_SCENARIO)
+    def test_parity_of_real_payloads_in_writes_of_one_stripe(self) -> None:
+        self.write_file("job.toml", PARITY_SCENARIO)
         output = self.run_spray("check", "job.toml", "--threads=2")
         size, unit = re.findall(r"memory +([\d.]+) ([MG])iB", output)[0]
 

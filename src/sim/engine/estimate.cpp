@@ -12,34 +12,44 @@
 #include "analysis/verdicts/failure_period.hpp"
 #include "scenario/block_dependencies.hpp"
 #include "scenario/limits.hpp"
+#include "sim/engine/flight_load.hpp"
+#include "sim/engine/round.hpp"
 #include "transport/path/link_directory.hpp"
+#include "transport/recovery/sent_stripes.hpp"
 
 namespace spray::engine {
 namespace {
 
-// Bytes for each packet that a leaf sends and receives in one window: its share of the stripe
-// table, the outboxes and the queues, or of a thread's buffers.
-constexpr double kLeafBytesPerPacket = 115.0;
-constexpr double kFaultBytesPerPacket = 35.0;  // Records of losses.
+// A packet in one table, queue or outbox: with its share of a full stripe, and with its own stripe.
+// The factors of these sizes are fitted: journal/memory-estimate.md.
+constexpr double kMemberSize =
+    sizeof(fabric::Packet) + 1.0 * sizeof(transport::Stripe) / transport::kMaxStripeSize;
+constexpr double kLonePacketSize = sizeof(fabric::Packet) + sizeof(transport::Stripe);
+// For each packet that a leaf sends and receives in one window. A NIC's pools keep their peak size,
+// whereas the leaf's tables hold only the packets of the NICs that send at once.
+constexpr double kNicBytesPerPacket =
+    3.0 * sizeof(transport::SentStripe) / transport::kMaxStripeSize;
+constexpr double kLeafBytesPerPacket = kMemberSize;
+constexpr double kEntropyBytesPerPacket = 1.5 * kMemberSize;  // Members take unrelated paths.
 // A NIC with several peers meets standing queues. A fault deepens them, and splits stripes.
-constexpr double kQueueBytesPerPacket = 50.0;
-constexpr double kFaultQueueBytesPerPacket = 150.0;
-constexpr double kMaxFaultQueueBytesPerConnection = 100.0;
-// Real bytes are borrowed from the source, except those of parity packets and their decoders. A NIC
-// has this many of them for each packet if it interleaves writes of several stripes.
-constexpr double kOwnedPayloadShare = 0.15;
-constexpr double kEntropyQueueFactor = 3.5;       // A stripe's members take unrelated paths.
-constexpr double kPayloadBytesPerPacket = 400.0;  // An attachment for each packet.
+constexpr double kQueueBytesPerPacket = 2.6 * kMemberSize;
+constexpr double kFaultQueueBytesPerPacket = 4.3 * kLonePacketSize;
+constexpr double kMaxFaultQueuePacketsPerConnection = 2.0 / 3;
+// For each packet in flight with real bytes, which has its own stripe and an attachment.
+constexpr double kPayloadBytesPerPacket = 3.2 * (kLonePacketSize + sizeof(fabric::Attachment));
+// Real bytes are borrowed from the source, except those of a parity row and of its accumulator.
+constexpr double kPayloadsPerParityRow = 1.8;
 // For each further stripe that short writes add in a round trip, at both ends.
-constexpr double kBytesPerShortStripe = 460.0;
+constexpr double kBytesPerShortStripe = 4.4 * kLonePacketSize + sizeof(transport::SentStripe);
 // For each packet that a leaf sends and receives in HardwareConfig::get_max_round_trip_delay.
-constexpr double kHardwareBytesPerPacket = 65.0;
-// The burst of losses, queries and short stripes until routes are retired, for a loss rate of 1.
-constexpr double kLossBurstBytesPerPacket = 1200.0;
+constexpr double kHardwareBytesPerPacket = kMemberSize;
+// The burst of losses, queries and short stripes until routes are retired, for each lost packet of
+// a round trip.
+constexpr double kLossBurstBytesPerPacket = 6.6 * (kLonePacketSize + sizeof(fabric::LossNotice));
 constexpr double kMaxBurstLossRate = 0.5;
 constexpr int kBurstRoundTripCount = 10;
 // Unavoidable losses split stripes for good. This grows with the square root of their rate.
-constexpr double kSplitBytesPerPacket = 1500.0;
+constexpr double kSplitBytesPerPacket = 10.0 * kLonePacketSize;
 constexpr double kMaxSplitLossRate = 0.2;
 // The evidence for suspects.csv, whose samples are bounded.
 constexpr double kEvidenceBytesPerLoss = 200.0;
@@ -51,10 +61,11 @@ constexpr double kBytesPerDeadLinkAndNic = 200.0;
 constexpr double kBytesPerDeadLinkLoss = 130.0;
 constexpr double kDirectoryBytesPerLink = 2.25;
 constexpr double kDirectoryBytesPerLeaf = 14.0;
-// For each byte of the packet logs, whose analysis follows the run.
+// For each byte of the packet logs: during the run, and in the analysis that follows it.
+constexpr double kBytesPerLoggedByte = 1.5;
 constexpr double kAnalysisBytesPerLoggedByte = 3.3;
 constexpr double kLogGrowthPerLossRate = 8.0;  // Each retransmission is a stripe of its own.
-constexpr double kThreadBytesPerPacket = 60.0;
+constexpr double kThreadBytesPerPacket = 2.5 * kMemberSize;
 constexpr double kBytesPerRow = 200.0;          // Of writes.csv: the record, then its text.
 constexpr double kBytesPerWatchedBin = 60.0;    // Of throughput.csv, held for a step.
 constexpr double kBytesPerIncastWrite = 450.0;  // Its record, and the copies that judge it.
@@ -73,7 +84,9 @@ constexpr double kBytesPerFault = 2500.0;
 // What the heap keeps of a control run's summary, which is written and then parsed.
 constexpr double kControlSummaryShare = 0.2;
 constexpr double kBytesPerPort = 24.0;
-constexpr std::uint64_t kLeafBaseSize = 16 << 10;
+// The first allocations of the pools, queues and buffers of a NIC and of a leaf.
+constexpr std::uint64_t kNicBaseSize = 2600;
+constexpr std::uint64_t kLeafBaseSize = 72 << 10;
 constexpr std::uint64_t kThreadBaseSize = 3 << 19;  // Most heaps have a partly used huge page.
 constexpr std::uint64_t kProcessBaseSize = 12 << 20;
 constexpr std::uint64_t kModelBytesPerNic = 32;
@@ -215,27 +228,33 @@ double estimate_split_bytes_per_packet(const Model& model) {
          compute_lasting_share(model, duration);
 }
 
-double estimate_bytes_per_packet(const Model& model, std::uint32_t leaf) {
+// Of the packets in flight, and of their records.
+double estimate_flight_size(const Model& model, std::uint32_t leaf) {
   const std::span<const NicId> nics = model.topology.get_leaf_nics(leaf);
-  const bool has_faults = !model.scenario.faults.empty();
-  double size = kLeafBytesPerPacket + (has_faults ? kFaultBytesPerPacket : 0.0) +
-                (model.scenario.job.payload == PayloadMode::kBytes ? kPayloadBytesPerPacket : 0.0);
-  if (const workload::TrafficLoad load = model.environment.plan.compute_outgoing_load(nics);
-      load.connection_count > nics.size()) {
-    const double fault_size =
-        std::min(kFaultQueueBytesPerPacket,
-                 kMaxFaultQueueBytesPerConnection * static_cast<double>(load.connection_count) /
-                     std::max(estimate_window_packet_count(model, leaf), 1.0));
-    size += (kQueueBytesPerPacket + (has_faults ? fault_size : 0.0)) *
-            (model.network.has_entropy_labels ? kEntropyQueueFactor : 1.0);
-    if (model.scenario.job.payload == PayloadMode::kBytes &&
-        load.packet_count >
-            static_cast<double>(load.write_count * model.environment.profile.stripe_size)) {
-      size += kOwnedPayloadShare * model.scenario.transport.mtu;
+  const FlightLoad flight = estimate_flight_load(model, leaf);
+  const double window_count = estimate_window_packet_count(model, leaf);
+  const double active_count = flight.active_share * window_count;
+  const auto connection_count =
+      static_cast<double>(model.environment.plan.compute_outgoing_load(nics).connection_count);
+  double size = kNicBytesPerPacket * window_count +
+                active_count * (kLeafBytesPerPacket + estimate_split_bytes_per_packet(model) +
+                                (model.network.has_entropy_labels ? kEntropyBytesPerPacket : 0.0)) +
+                flight.active_share * estimate_hardware_memory_size(model, leaf) +
+                kLossBurstBytesPerPacket * flight.packet_count *
+                    std::min(model.loss_rates.mean, kMaxBurstLossRate) +
+                sizeof(Batch) * std::min<double>(model.topology.get_leaf_count(), connection_count);
+  if (connection_count > static_cast<double>(nics.size())) {
+    size += kQueueBytesPerPacket * flight.queued_share * active_count;
+    if (!model.scenario.faults.empty()) {
+      size += kFaultQueueBytesPerPacket *
+              std::min(active_count, kMaxFaultQueuePacketsPerConnection * connection_count);
     }
   }
-  return size + kLossBurstBytesPerPacket * std::min(model.loss_rates.mean, kMaxBurstLossRate) +
-         estimate_split_bytes_per_packet(model);
+  if (model.scenario.job.payload == PayloadMode::kBytes) {
+    size += kPayloadBytesPerPacket * flight.packet_count +
+            kPayloadsPerParityRow * flight.parity_row_count * model.scenario.transport.mtu;
+  }
+  return size;
 }
 
 // The planned packets of all steps that the NICs of `leaf` receive during lasting random losses.
@@ -489,15 +508,15 @@ std::uint64_t estimate_leaf_memory_size(const Model& model, std::uint32_t leaf) 
                                              sizeof(metrics::ChainRecord) /
                                              model.topology.get_leaf_count()
                                        : 0;
-  return kLeafBaseSize + chain_size + static_cast<std::uint64_t>(kBytesPerRow * row_count) +
+  return kLeafBaseSize + kNicBaseSize * model.topology.get_leaf_nics(leaf).size() + chain_size +
+         static_cast<std::uint64_t>(kBytesPerRow * row_count) +
          nic::estimate_memory_size(model.environment, model.topology.get_leaf_nics(leaf)) +
          static_cast<std::uint64_t>(
              kBytesPerPort * port_count + estimate_incast_size(model, leaf) +
              estimate_failover_size(model, leaf) + estimate_short_stripe_size(model, leaf) +
              estimate_dead_link_size(model, leaf) + estimate_evidence_size(model, leaf) +
-             estimate_hardware_memory_size(model, leaf) + estimate_throughput_size(model, leaf) +
-             estimate_port_series_size(model, leaf) +
-             estimate_bytes_per_packet(model, leaf) * estimate_window_packet_count(model, leaf));
+             estimate_flight_size(model, leaf) + estimate_throughput_size(model, leaf) +
+             estimate_port_series_size(model, leaf));
 }
 
 std::uint64_t estimate_model_memory_size(const Model& model) {
@@ -531,15 +550,20 @@ std::uint64_t estimate_control_memory_size(const Model& model) {
 
 std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_count) {
   const std::uint32_t leaf_count = model.topology.get_leaf_count();
-  std::uint64_t size = estimate_model_memory_size(model) +
-                       static_cast<std::uint64_t>(estimate_result_size(model)) +
-                       std::min(thread_count, leaf_count) * estimate_thread_memory_size(model);
+  const std::uint64_t model_size = estimate_model_memory_size(model);
+  thread_count = std::min(thread_count, leaf_count);
+  std::uint64_t engine_size = thread_count * estimate_thread_memory_size(model);
   for (std::uint32_t leaf = 0; leaf < leaf_count; ++leaf) {
-    size += estimate_leaf_memory_size(model, leaf);
+    engine_size += estimate_leaf_memory_size(model, leaf);
   }
-  return std::max(size, estimate_model_memory_size(model) +
-                            static_cast<std::uint64_t>(kAnalysisBytesPerLoggedByte *
-                                                       estimate_packet_log_size(model)));
+  // The logs are analyzed before the results become text. That reuses the engine's memory only if
+  // the same thread has allocated it.
+  const double log_size = estimate_packet_log_size(model);
+  const auto output_size = static_cast<std::uint64_t>(
+      std::max(estimate_result_size(model), kBytesPerLoggedByte * log_size));
+  const auto analysis_size = static_cast<std::uint64_t>(kAnalysisBytesPerLoggedByte * log_size);
+  return model_size +
+         std::max(engine_size + output_size, (thread_count > 1 ? engine_size : 0) + analysis_size);
 }
 
 }  // namespace spray::engine

@@ -1,5 +1,7 @@
 #include "sim/nic/environment.hpp"
 
+#include <algorithm>
+
 #include "sim/nic/leaf_nics.hpp"
 
 namespace spray::nic {
@@ -7,13 +9,28 @@ namespace {
 
 // The constants are measured: hash tables, schedulers and records of packets in flight.
 std::uint64_t estimate_transport_memory_size(const workload::TrafficLoad& outgoing,
-                                             const workload::TrafficLoad& incoming) {
+                                             const workload::TrafficLoad& incoming,
+                                             std::uint64_t queued_count) {
   constexpr std::uint64_t kSendConnectionOverhead = 22;
   constexpr std::uint64_t kQueuedWriteOverhead = 16;
   constexpr std::uint64_t kReceiveConnectionSize = 44;
   return outgoing.connection_count * (sizeof(transport::SendConnection) + kSendConnectionOverhead) +
-         outgoing.write_count * (sizeof(transport::QueuedWrite) + kQueuedWriteOverhead) +
+         queued_count * (sizeof(transport::QueuedWrite) + kQueuedWriteOverhead) +
          incoming.connection_count * kReceiveConnectionSize;
+}
+
+// The most writes that `nics` have posted and not completed.
+std::uint64_t count_queued_writes(const workload::TrafficPlan& plan, std::span<const NicId> nics) {
+  std::uint64_t count = 0;
+  for (const NicId nic : nics) {
+    for (const workload::TrafficPlan::Segment& segment : plan.get_segments(nic)) {
+      const std::uint64_t write_count =
+          plan.compute_load(segment, workload::EdgeDirection::kOutgoing).write_count;
+      const std::uint64_t window = plan.get_config(segment.traffic_block).window;
+      count += window == 0 ? write_count : std::min(write_count, window);
+    }
+  }
+  return count;
 }
 
 }  // namespace
@@ -33,7 +50,8 @@ std::uint64_t estimate_memory_size(const Environment& environment, std::span<con
   std::uint64_t size =
       nics.size() * sizeof(SimulatedNic) +
       incoming.write_count * (sizeof(workload::ReceiverHalf) + sizeof(Picoseconds)) +
-      estimate_transport_memory_size(outgoing, incoming);
+      estimate_transport_memory_size(outgoing, incoming,
+                                     count_queued_writes(environment.plan, nics));
   size += outgoing.connection_count *
           transport::PathPolicy(environment.profile).visit([&](const auto& policy) {
             return policy.get_connection_size(environment.profile);

@@ -57,6 +57,22 @@ class SlowMemoryEstimateTest(EstimateTestCase):
             'fault=[{ target="plane", kind="down", at="20us", silent=true }]',
         )
 
+    def test_short_writes_with_jitter_beside_a_dead_plane(self) -> None:
+        self.check_estimate(
+            "fabric={ hosts=1024, nics_per_leaf=256 }",
+            'traffic.0={ pattern="all-to-all", size=["16kB", "256kB"], group_size=8, placement="random", jitter="20us" }',
+            'fault=[{ target="plane", kind="down", at="20us", silent=true }]',
+        )
+
+    def test_parity_of_real_payloads_with_the_largest_mtu(self) -> None:
+        self.check_estimate(
+            "fabric={ hosts=64, nics_per_leaf=256 }",
+            "job.payload=bytes",
+            "transport.mtu=65536",
+            'traffic.0={ pattern="all-to-all", size=["128KiB", "1MiB"], group_size=8, placement="random" }',
+            'fault=[{ target="plane", kind="down", silent=true }]',
+        )
+
     def test_many_steps(self) -> None:
         self.check_estimate("fabric.hosts=2", "job.steps=30000")
 
