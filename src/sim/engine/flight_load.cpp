@@ -14,9 +14,10 @@ using Seconds = std::chrono::duration<double>;
 
 // A NIC's packets stay in the tables of the leaves for at least this part of a round trip.
 constexpr double kMinActiveRoundTripCount = 0.7;
-// The writes that end within so many round trips of a NIC's last have parity at once, and with
-// equal sizes also those within the jitter. With drawn sizes the short ones end early.
-constexpr double kEqualTailRoundTripCount = 4.2;
+// The writes that end within so many round trips of a NIC's last have parity at once. Equal writes
+// end in turn, unless jitter or a fault disturbs the order. Of drawn ones, the short end early.
+constexpr double kOrderedTailRoundTripCount = 2.4;
+constexpr double kDisturbedTailRoundTripCount = 5.3;
 constexpr double kDrawnTailRoundTripCount = 1.4;
 // As in Sender::count_parity_rows: the packets for each row with one peer, and with several.
 constexpr double kMinPacketsPerParityRow = 16.0;
@@ -39,11 +40,11 @@ double compute_larger_share(const TrafficBlock& block, double size) {
 // The writes of one NIC in one step.
 struct NicWrites {
   workload::TrafficLoad load;
-  Seconds duration;  // At its line rate.
-  Seconds max_jitter{0};
+  Seconds duration;                  // At its line rate.
   double active_packet_count = 0.0;  // Weighted by the share of their jitter in which it sends.
   double long_write_count = 0.0;     // Those that fill a stripe.
   bool has_drawn_sizes = false;
+  bool has_jitter = false;
 };
 
 NicWrites sum_nic_writes(const Model& model, NicId nic) {
@@ -62,7 +63,7 @@ NicWrites sum_nic_writes(const Model& model, NicId nic) {
     const workload::TrafficLoad part =
         plan.compute_load(segment, workload::EdgeDirection::kOutgoing);
     const auto write_count = static_cast<double>(part.write_count);
-    writes.max_jitter = std::max<Seconds>(writes.max_jitter, block.jitter);
+    writes.has_jitter |= block.jitter != Picoseconds{0};
     writes.active_packet_count +=
         part.packet_count * (active_duration / std::max<Seconds>(block.jitter, active_duration));
     if (block.min_size != block.max_size) {
@@ -79,9 +80,10 @@ NicWrites sum_nic_writes(const Model& model, NicId nic) {
 double estimate_parity_row_count(const Model& model, const NicWrites& writes) {
   const workload::TrafficLoad& load = writes.load;
   const Seconds round_trip = model.environment.profile.round_trip;
-  const Seconds tail_duration = writes.has_drawn_sizes
-                                    ? kDrawnTailRoundTripCount * round_trip
-                                    : kEqualTailRoundTripCount * round_trip + writes.max_jitter;
+  const bool is_disturbed = writes.has_jitter || !model.scenario.faults.empty();
+  const Seconds tail_duration = round_trip * (writes.has_drawn_sizes ? kDrawnTailRoundTripCount
+                                              : is_disturbed         ? kDisturbedTailRoundTripCount
+                                                                     : kOrderedTailRoundTripCount);
   const double write_count = std::max(1.0, static_cast<double>(load.connection_count) *
                                                std::min(1.0, tail_duration / writes.duration));
   const double packet_count = load.packet_count / static_cast<double>(load.write_count);
