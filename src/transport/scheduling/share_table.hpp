@@ -32,9 +32,7 @@ class ShareTable {
     // Most updates change nothing.
     if (entry.is_active && entry.size.bits == encoded_size.bits &&
         entry.is_high_priority == is_high_priority) {
-      Sums others = totals;
-      others.add(entry, -1);
-      if (others.would_raise(size, announced_count) == entry.is_raised) {
+      if (totals.subtract_entry(entry).would_raise(size, announced_count) == entry.is_raised) {
         return;
       }
     }
@@ -110,6 +108,11 @@ class ShareTable {
       count += sign;
       unraised_size += entry.is_raised ? 0 : change;
       raised_count += entry.is_raised ? sign : 0;
+    }
+    [[nodiscard]] Sums subtract_entry(const Entry& entry) const {
+      Sums others = *this;
+      others.add(entry, -1);
+      return others;
     }
     // Compares the size of a further entry with the weight that it would have if it were raised.
     [[nodiscard]] bool would_raise(float entry_size, std::uint32_t announced_count) const {
