@@ -103,6 +103,7 @@ bool PacketSorter::try_sort_with_networks(const HeldLanes& held, Buffer<Packet>&
       fresh_count > layout.lane_count * LaneMatrix::kMaxRowCount * 3 / 4) {
     return false;
   }
+  prefetch_elements(held.get_packets());
   by_lane_.resize(fresh_count + held.get_packets().size() + 2 * (layout.lane_count + kLanePadding));
   prefixes_.resize(layout.lane_count);
   std::ranges::fill(prefixes_, std::span<const Packet>());

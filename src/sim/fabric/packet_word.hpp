@@ -22,9 +22,11 @@ inline constexpr std::int64_t kEndTime = (1 << 26) - (1 << 16);
 // Fills the rows after a lane's last packet.
 inline constexpr std::int64_t kPadding = kEndTime << kTimeShift;
 
-// At a switch port, the low bits are the ECN mark and the stripe's index.
+// At a switch port, the low bits are kEcn and kHasAttachment of PacketFlags, and the stripe's
+// index.
 inline constexpr int kMarkShift = kKeyShift - 1;
-inline constexpr std::int64_t kStripeMask = (1 << kMarkShift) - 1;
+inline constexpr int kAttachmentShift = kMarkShift - 1;
+inline constexpr std::int64_t kStripeMask = (1 << kAttachmentShift) - 1;
 
 constexpr OrderKey get_origin(Picoseconds horizon) {
   return make_order_key(horizon - Picoseconds{kHorizonTime}, 0);
@@ -34,13 +36,14 @@ constexpr OrderKey get_origin(Picoseconds horizon) {
 constexpr Packet decode_packet(std::int64_t word, OrderKey origin, std::uint32_t plane,
                                std::uint32_t lane) {
   static_assert(PacketFlags::kEcn == 1);
-  return {.key = origin + static_cast<OrderKey>(word >> kKeyShift),
-          .stripe = static_cast<std::uint32_t>(word & kStripeMask),
-          .plane = static_cast<std::uint8_t>(plane),
-          .flags = static_cast<std::uint8_t>(
-              (lane % 2 != 0 ? PacketFlags::kFullSize : PacketFlags::kControl) |
-              (word >> kMarkShift & 1)),
-          .port = static_cast<std::uint16_t>(lane / 2)};
+  return {
+      .key = origin + static_cast<OrderKey>(word >> kKeyShift),
+      .stripe = static_cast<std::uint32_t>(word & kStripeMask),
+      .plane = static_cast<std::uint8_t>(plane),
+      .flags = static_cast<std::uint8_t>(
+          (lane % 2 != 0 ? PacketFlags::kFullSize : PacketFlags::kControl) |
+          (word >> kMarkShift & 1) | (word >> kAttachmentShift & 1) * PacketFlags::kHasAttachment),
+      .port = static_cast<std::uint16_t>(lane / 2)};
 }
 
 }  // namespace spray::fabric::packet_word

@@ -59,6 +59,7 @@ void draw_arrivals(const Traffic& traffic, Picoseconds begin, std::mt19937_64& r
         convert_to_unit_interval(random()) * mean_count < traffic.control_count
             ? PacketFlags::kControl
             : PacketFlags::kFullSize | (random() % 8 == 0 ? PacketFlags::kEcn : 0));
+    flags |= random() % 8 == 0 ? PacketFlags::kHasAttachment : std::uint8_t{0};
     if (convert_to_unit_interval(random()) < traffic.irregular_share) {
       flags = PacketFlags::kTrimmed;
     }
@@ -93,7 +94,7 @@ std::vector<RunResult> run_ports(const Traffic& traffic, Hop hop, InstructionSet
     transport::Stripe stripe{};
     stripe.header.plane_mask = 3;
     stripe.header.source = index * 7919 % kStripeCount;  // Breaks ties, in another order.
-    links.stripes.add_stripe(stripe, index % kPortCount);
+    links.stripes.add_attachment(links.stripes.add_stripe(stripe, index % kPortCount));
   }
   const FaultList faults = {0};
   PortWorkspace workspace(network);
@@ -151,7 +152,7 @@ TEST(SwitchPortsTest, VectorsMatchScalarPortsFromLightLoadToTrimming) {
 }
 
 TEST(SwitchPortsTest, VectorsMatchScalarPortsWithManyControlPackets) {
-  for (const double control_count : {4.0, 9.0, 80.0}) {
+  for (const double control_count : {4.0, 9.0, 16.0, 80.0}) {
     expect_scalar_results({.data_count = 6.0, .control_count = control_count});
   }
   expect_scalar_results({.data_count = 0.0, .control_count = 5.0});

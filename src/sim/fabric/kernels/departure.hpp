@@ -3,6 +3,9 @@
 
 inline constexpr int kFlagsShift = get_field_shift(offsetof(Packet, flags));
 inline constexpr std::int64_t kFlagUnit = std::int64_t{1} << kFlagsShift;
+// From a packet word's bit of PacketFlags::kHasAttachment to that in PacketWords::fields.
+inline constexpr int kAttachmentDistance =
+    kFlagsShift + std::countr_zero(PacketFlags::kHasAttachment) - packet_word::kAttachmentShift;
 
 // Writes the departures of one group of ports at a time. Nothing is committed: the caller reserves
 // the room, and takes the end.
@@ -36,6 +39,7 @@ class DepartureWriter {
     horizons_ = broadcast_word(packet_word::kHorizonTime);
     key_units_ = broadcast_word(1 << packet_word::kKeyShift);
     stripe_masks_ = broadcast_word(packet_word::kStripeMask);
+    attachment_flags_ = broadcast_word(PacketFlags::kHasAttachment * kFlagUnit);
     marks_ = broadcast_word(PacketFlags::kEcn * kFlagUnit);
     mix_factors_[0] = broadcast_word(kMixFactors[0]);
     mix_factors_[1] = broadcast_word(kMixFactors[1]);
@@ -90,8 +94,7 @@ class DepartureWriter {
 
   // Stores the control packets of `words` as they have arrived, where `is_held`. Returns the end.
   SPRAY_KERNEL_INLINE Packet* copy_control_row(Words words, Mask is_held, Packet* end) const {
-    store_pairs(end, get_bits(is_held),
-                {get_keys(words), (words & stripe_masks_) | control_.fields});
+    store_pairs(end, get_bits(is_held), {get_keys(words), get_own_fields(words) | control_.fields});
     return end + std::popcount(get_bits(is_held));
   }
 
@@ -109,6 +112,11 @@ class DepartureWriter {
     return add_wrapping(shift_right(words, packet_word::kKeyShift), origins_);
   }
 
+  // The bits of PacketWords::fields that `words` have, without the mark.
+  [[nodiscard]] SPRAY_KERNEL_INLINE Words get_own_fields(Words words) const {
+    return (words & stripe_masks_) | (shift_left(words, kAttachmentDistance) & attachment_flags_);
+  }
+
   SPRAY_KERNEL_INLINE void write_row(const Words* row, Mask is_sent, Words start_times,
                                      Words key_offsets, Words fields, Output& output) const {
     const Words words = *row;
@@ -119,7 +127,7 @@ class DepartureWriter {
       prefetch_ahead(output.end + index, 8 * kCacheLineSize);
     }
     store_pairs(output.end, get_bits(is_sent),
-                {add_wrapping(keys, key_offsets), (words & stripe_masks_) | fields});
+                {add_wrapping(keys, key_offsets), get_own_fields(words) | fields});
     output.end += std::popcount(get_bits(is_sent));
     if (has_loss_) {
       Words draws = add_wrapping(start_times, loss_offsets_);
@@ -146,6 +154,7 @@ class DepartureWriter {
   Words horizons_;
   Words key_units_;
   Words stripe_masks_;
+  Words attachment_flags_;
   Words marks_;
   Words mix_factors_[kMixFactors.size()];
 };

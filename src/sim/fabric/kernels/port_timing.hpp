@@ -5,7 +5,7 @@
 // second in its upper half. Step i sends the control packets that precede each port's i-th data
 // packet, and then that packet.
 
-inline constexpr std::uint32_t kMaxControlCount = 16;  // Of a port in one run.
+inline constexpr std::uint32_t kMaxControlCount = 32;  // Of a port in one run.
 // Above every time of a packet word.
 inline constexpr std::int64_t kSentFlag = std::int64_t{1} << (63 - packet_word::kTimeShift);
 
@@ -39,23 +39,24 @@ struct PortTiming {
 // Rotates each port's `queue` back by as many entries as have kSentFlag.
 template <int kControlCount>
 SPRAY_KERNEL_INLINE void restore_control_order(Words (&queue)[kControlCount]) {
-  Words flag_sums{};
-#pragma GCC unroll 16
+  Words sent_counts{};
+#pragma GCC unroll 32
   for (const Words times : queue) {
-    flag_sums += times & broadcast_halves(kSentFlag);
+    sent_counts += shift_right(times & broadcast_halves(kSentFlag),
+                               std::countr_zero(std::uint64_t{kSentFlag}));
   }
   constexpr int kBitCount = std::countr_zero(unsigned{kControlCount});
-#pragma GCC unroll 4
+#pragma GCC unroll 5
   for (int bit = 0; bit < kBitCount; ++bit) {
-    const Words bits = broadcast_halves(kSentFlag << bit);
-    const HalfMask is_rotated = is_half_at_most(bits, flag_sums & bits);
+    const Words bits = broadcast_halves(1 << bit);
+    const HalfMask is_rotated = is_half_at_most(bits, sent_counts & bits);
     Words rotated[kControlCount];
-#pragma GCC unroll 16
+#pragma GCC unroll 32
     for (int row = 0; row < kControlCount; ++row) {
       rotated[row] = select_halves(
           is_rotated, queue[(row + kControlCount - (1 << bit)) % kControlCount], queue[row]);
     }
-#pragma GCC unroll 16
+#pragma GCC unroll 32
     for (int row = 0; row < kControlCount; ++row) {
       queue[row] = rotated[row];
     }
@@ -69,7 +70,7 @@ SPRAY_KERNEL_INLINE void compute_start_times(const Words* lower_rows, const Word
   // A sent packet moves to the back. Each port's entries stay in ascending order, so that a maximum
   // can take the place of a selection.
   Words queue[kControlCount];
-#pragma GCC unroll 16
+#pragma GCC unroll 32
   for (int row = 0; row < kControlCount; ++row) {
     queue[row] = timing.control_times[row];
   }
@@ -86,7 +87,7 @@ SPRAY_KERNEL_INLINE void compute_start_times(const Words* lower_rows, const Word
     // The first iteration is unconditional, since a branch on it would be unpredictable.
     do {
       idle_times = max_halves_if(is_due, idle_times, control_times + control_durations);
-#pragma GCC unroll 16
+#pragma GCC unroll 32
       for (int row = 0; row < kControlCount; ++row) {
         queue[row] = max_halves_if(is_due, queue[row],
                                    row + 1 < kControlCount ? queue[(row + 1) % kControlCount]
@@ -105,7 +106,7 @@ SPRAY_KERNEL_INLINE void compute_start_times(const Words* lower_rows, const Word
   }
   timing.idle_times = max_halves(idle_times, broadcast_halves(packet_word::kHorizonTime));
   restore_control_order(queue);
-#pragma GCC unroll 16
+#pragma GCC unroll 32
   for (int row = 0; row < kControlCount; ++row) {
     timing.control_times[row] = queue[row];
   }

@@ -4,18 +4,19 @@
 // The lanes of PortLanes, for full-size data and plain control packets.
 struct PortLaneFormat {
   SPRAY_KERNEL_INLINE static Words select_fields(Words fields) {
-    return fields & (UINT8_MAX * kFlagUnit | packet_word::kStripeMask);
+    return fields & (UINT8_MAX & ~(PacketFlags::kEcn | PacketFlags::kHasAttachment)) * kFlagUnit;
   }
   SPRAY_KERNEL_INLINE static Words get_low_bits(Words fields, std::size_t /*index*/) {
-    return (fields | shift_right(fields, kFlagsShift - packet_word::kMarkShift)) &
-           ((1 << packet_word::kKeyShift) - 1);
+    return (fields & packet_word::kStripeMask) |
+           (shift_right(fields, kFlagsShift - packet_word::kMarkShift) &
+            1 << packet_word::kMarkShift) |
+           (shift_right(fields, kAttachmentDistance) & 1 << packet_word::kAttachmentShift);
   }
   // No control packet is full-size or has a mark.
   SPRAY_KERNEL_INLINE static Mask is_supported(Words minimum, Words field_union) {
-    constexpr int kOtherFlags =
-        UINT8_MAX & ~(PacketFlags::kEcn | PacketFlags::kControl | PacketFlags::kFullSize);
-    return is_less(broadcast_word(PacketFlags::kControl * kFlagUnit - 1), minimum) &
-           is_equal(field_union & kOtherFlags * kFlagUnit, Words{});
+    return is_less(Words{}, minimum) &
+           is_equal(field_union & ~((PacketFlags::kControl | PacketFlags::kFullSize) * kFlagUnit),
+                    Words{});
   }
   SPRAY_KERNEL_INLINE static Words get_lanes(Words fields) {
     return shift_right(fields, get_field_shift(offsetof(Packet, port)) - 1);
@@ -95,6 +96,7 @@ class PortKernel {
     Words* rows;       // Of the data packets. Those after `data_row_count` are padding.
     WordPairs states;  // The two members of each Port.
     Words idle_times;
+    Words data_cursors;
     Words control_rows[kMaxControlCount + 1];  // std::array drops the type's attributes.
   };
 
@@ -139,9 +141,10 @@ class PortKernel {
     }
     const std::uint32_t control_count =
         std::max(groups_[0].control_row_count, groups_[1].control_row_count);
-    control_count <= 4   ? compute_timing<4>()
-    : control_count <= 8 ? compute_timing<8>()
-                         : compute_timing<kMaxControlCount>();
+    control_count <= 4    ? compute_timing<4>()
+    : control_count <= 8  ? compute_timing<8>()
+    : control_count <= 16 ? compute_timing<16>()
+                          : compute_timing<kMaxControlCount>();
     for (int half = 0; half < 2; ++half) {
       if (!groups_[half].empty()) {
         send_packets(groups_[half], broadcast_word(32 * half));
@@ -162,9 +165,10 @@ class PortKernel {
       return;
     }
     prefetch_next_stage();
+    group.data_cursors = shift_right(cursors, 32);
     const Words held_cursors = load_half_words(&run_.held->cursors[group.first_port]);
     load_data_rows(group, run_.held->row_counts[index],
-                   get_bits(is_equal(shift_right(cursors, 32), held_cursors)) != kAllLanes);
+                   get_bits(is_equal(group.data_cursors, held_cursors)) != kAllLanes);
     prefetch_next_stage();
 
     group.states = load_states(group.first_port);
@@ -272,7 +276,7 @@ class PortKernel {
       apply_sorting_network<kControlCount>(group.control_rows);
       group.control_rows[kControlCount] = broadcast_word(packet_word::kPadding);
     }
-#pragma GCC unroll 16
+#pragma GCC unroll 32
     for (int row = 0; row < kControlCount; ++row) {
       timing_.control_times[row] =
           pack_times(groups_[0].control_rows[row], groups_[1].control_rows[row]);
@@ -338,7 +342,8 @@ class PortKernel {
     store_states(group.first_port,
                  {select_words(is_rejected, group.states.first, idle_times + origin_time_),
                   group.states.second});
-    first_times = min_halves(first_times, get_times(hold_data_packets(group, sent_counts)));
+    first_times =
+        min_halves(first_times, get_times(hold_data_packets(group, is_rejected, sent_counts)));
     first_times =
         select_words(is_rejected | is_equal(first_times, broadcast_word(packet_word::kEndTime)),
                      broadcast_word(INT32_MAX), first_times);
@@ -348,26 +353,25 @@ class PortKernel {
   }
 
   // Returns the first held row.
-  SPRAY_KERNEL_INLINE Words hold_data_packets(const Group& group, Words sent_counts) {
+  SPRAY_KERNEL_INLINE Words hold_data_packets(const Group& group, Mask is_rejected,
+                                              Words sent_counts) {
     HeldRows& held = *run_.held;
     auto* const held_rows =
         reinterpret_cast<Words*>(held.words.reserve_tail(kWidth * (group.data_row_count + 1)));
     const Words* const rows = group.rows;
-    const Words strides = broadcast_word(stride_);
-    Words cursors = make_indices() + group.first_port;
-    std::size_t row_count = 0;
-    for (;; ++row_count) {
-      held_rows[row_count] = gather_words(rows + row_count, sent_counts);
-      const Mask has_packet = is_packet(held_rows[row_count]);
-      if (get_bits(has_packet) == 0) {
-        break;
-      }
-      cursors = add_if(has_packet, cursors, strides);
+    const Words cursors =
+        select_words(is_rejected, make_indices() + group.first_port,
+                     group.data_cursors - multiply_halves(sent_counts, broadcast_word(stride_)));
+    const std::size_t row_count =
+        matrix_->lanes.get_row(static_cast<std::uint32_t>(reduce_max_halves(cursors)));
+    const Words first_words = held_rows[0] = gather_words(rows, sent_counts);
+    for (std::size_t row = 1; row < row_count; ++row) {
+      held_rows[row] = gather_words(rows + row, sent_counts);
     }
     held.words.set_end(reinterpret_cast<std::int64_t*>(held_rows + row_count));
     held.row_counts[group.first_port / kWidth] = static_cast<std::uint8_t>(row_count);
     store_half_words(&held.cursors[group.first_port], cursors);
-    return held_rows[0];
+    return first_words;
   }
 
   PortMatrix* matrix_;

@@ -2,9 +2,9 @@
 // for each instruction set.
 //
 // A `Format` describes the lanes and the low bits of the packet words:
-//   select_fields(fields)           the bits of PacketWords::fields that the next two need
-//   get_low_bits(selected, index)   for the packets from `index` on
-//   is_supported(minimum, union)    of `selected`, or of several of them
+//   get_low_bits(fields, index)    from PacketWords::fields of the packets from `index` on
+//   select_fields(fields)          the bits that the next one needs
+//   is_supported(minimum, union)   of those bits of one packet, or of several
 //   get_lanes(fields)
 //   reject_packet(packet)           takes a packet that gets no cell
 
@@ -24,7 +24,7 @@ SPRAY_KERNEL_INLINE PacketBounds encode_packets(const Packet* packets, std::size
   const WordPairs pairs = load_pairs(packets + index);
   const Words keys = add_wrapping(pairs.first, negated_origins);
   const Words fields = format.select_fields(pairs.second);
-  words = shift_left(keys, packet_word::kKeyShift) | format.get_low_bits(fields, index);
+  words = shift_left(keys, packet_word::kKeyShift) | format.get_low_bits(pairs.second, index);
   lanes = format.get_lanes(pairs.second);
   return {keys, keys, fields, fields};
 }
