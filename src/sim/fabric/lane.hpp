@@ -65,7 +65,7 @@ struct Lane {
 inline constexpr std::size_t kLanePadding = 16;
 inline constexpr OrderKey kSentinelDistance = OrderKey{1} << 62;
 
-// Vector instructions do not repay their set-up in a run of fewer packets.
+// Vector instructions and prefetching do not repay their set-up in a run of fewer packets.
 inline constexpr std::size_t kMinVectorPacketCount = 16;
 
 // Where most new arrivals of a stage are. Others are sorted correctly, but more slowly.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 
@@ -58,7 +59,8 @@ struct PortMatrix {
 
   // Columns: the data lanes of all ports, then their control lanes.
   LaneMatrix lanes;
-  Buffer<std::int64_t> old_words;       // Swapped with those of the HeldRows.
+  // Swapped with those of the HeldRows. By hop, so that a buffer grows only to the needs of one.
+  std::array<Buffer<std::int64_t>, static_cast<std::size_t>(Hop::kCoreToSpine) + 1> old_words;
   Buffer<std::uint8_t> rejected_ports;  // By group of ports: a bit for each.
 };
 

@@ -267,7 +267,7 @@ TEST(DeterminismTest, VectorInstructionsDoNotChangeResults) {
   };
   check(make_congested_scenario());
   check(make_congested_scenario({"hardware.preset=typical", "fabric.link_rate=400Gbps"}));
-  // Either side of the longest cable whose delay fits the vector port's 32-bit times.
+  // Cables whose delays exceed the time range of a packet word.
   for (const char* spread : {"250us", "1ms"}) {
     check(make_congested_scenario(
         {std::string("hardware.fabric_link_delay_spread=") + spread, "traffic.0.size=16KiB"}));

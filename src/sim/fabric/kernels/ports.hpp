@@ -67,8 +67,9 @@ class PortKernel {
     run_.arrivals->clear();
 
     HeldRows& held = *run_.held;
-    held.words.swap(matrix_->old_words);
-    old_row_ = reinterpret_cast<const Words*>(matrix_->old_words.begin());
+    Buffer<std::int64_t>& old_words = matrix_->old_words[static_cast<std::size_t>(run_.hop)];
+    held.words.swap(old_words);
+    old_row_ = reinterpret_cast<const Words*>(old_words.begin());
     held.clear();
     for (std::uint32_t index = 0; index < group_count_; index += 2) {
       run_groups(index);
