@@ -62,3 +62,5 @@ One machine keeps no logs by default, since they exclude the [shared outboxes](s
 
 A real power loss is silent, and the timeout alone would cost 6 to 8 s. The neighbors' reports of silence, which start a spare's replay, now end such an owner's membership after 1.5 to 2 s. Unlike a spare's replay, that is not harmless if the owner was only paused:
 it costs the replay, and a move back. So it waits about as long as a replay takes, and that worker's next wait is twice as long.
+
+[A later design](replay-without-barrier.md) takes most of these rounds off the barrier, moves no other leaf after a loss, and shortens that wait.
