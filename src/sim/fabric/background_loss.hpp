@@ -28,11 +28,12 @@ class BackgroundLoss {
 
   // kNoFault if there is none.
   [[nodiscard]] std::uint32_t get_fault_index() const { return fault_index_; }
-  // False only if the fault spares the transmission that starts at `start`.
-  [[nodiscard]] bool may_hit(std::uint64_t link_seed, Picoseconds start) const {
-    return FaultSchedule::draw_transmission(link_seed, start) <= max_draw_;
+  // False only if the fault spares the transmission that starts at `start`. `hash_offset` is
+  // get_hash_offset of the link's seed.
+  [[nodiscard]] bool may_hit(std::uint64_t hash_offset, Picoseconds start) const {
+    return mix_bits(hash_offset + static_cast<std::uint64_t>(start.count())) <= max_draw_;
   }
-  // may_hit is mix_bits(get_hash_offset(`link_seed`) + `start`) <= get_max_draw().
+  // For a vector form of may_hit.
   [[nodiscard]] std::uint64_t get_max_draw() const { return max_draw_; }
 
  private:

@@ -66,9 +66,10 @@ void NicPortGroup::update_background_seeds(std::uint32_t plane, const LeafLinks&
   const std::span<const NicId> nics = links.network->topology.get_leaf_nics(links.leaf);
   background_seeds_.resize(nics.size() * plane_count_);
   for (std::size_t index = 0; index < nics.size(); ++index) {
-    background_seeds_[index * plane_count_ + plane] = links.network->faults.get_link_seed(
-        background_losses_[plane].get_fault_index(),
-        {.hop = Hop::kNicToLeaf, .plane = plane, .leaf = links.leaf, .peer = nics[index]});
+    background_seeds_[index * plane_count_ + plane] =
+        get_hash_offset(links.network->faults.get_link_seed(
+            background_losses_[plane].get_fault_index(),
+            {.hop = Hop::kNicToLeaf, .plane = plane, .leaf = links.leaf, .peer = nics[index]}));
   }
 }
 
@@ -78,9 +79,10 @@ PlaneMask NicPortGroup::find_background_hits(std::uint32_t nic_index, PlaneMask 
   const Picoseconds* const idle_times = get_idle_times(nic_index);
   PlaneMask hit_planes = 0;
   visit_planes(planes, [&](std::uint32_t plane) {
-    hit_planes |= PlaneMask{background_losses_[plane].may_hit(
-                      seeds[plane], select_max_time(ready_time, idle_times[plane]))}
-                  << plane;
+    const Picoseconds start_time = select_max_time(ready_time, idle_times[plane]);
+    if (background_losses_[plane].may_hit(seeds[plane], start_time)) [[unlikely]] {
+      hit_planes |= PlaneMask{1} << plane;
+    }
   });
   return hit_planes;
 }
