@@ -59,14 +59,6 @@ class Pool {
   void prefetch_value(std::uint32_t index) const {
     prefetch_line<CacheLevel::kL2>(values_.data() + index);
   }
-  void prefetch_free_list() const { prefetch_line(free_indices_.data() + free_indices_.size()); }
-  // The slots of the next `count` allocations.
-  void prefetch_free_values(std::size_t count) const {
-    for (const std::uint32_t index :
-         std::span(free_indices_).last(std::min(count, free_indices_.size()))) {
-      prefetch_object(values_[index]);
-    }
-  }
 
   // Slots ever allocated, released ones included.
   [[nodiscard]] std::uint32_t get_slot_count() const {

@@ -50,7 +50,7 @@ void Sender::prefetch_policies(std::uint32_t connection_index) const {
 
 void Sender::prefetch_state(PrefetchLevel level, const LinkDirectory& directory,
                             std::uint32_t turn_count) const {
-  recovery_.get_stripes().prefetch_state(level, turn_count);
+  recovery_.get_stripes().prefetch_state(level);
   if (level == PrefetchLevel::kQueues) {
     scheduler_.prefetch_queues(turn_count);
     return;
@@ -98,27 +98,31 @@ void Sender::prefetch_ack_state(PrefetchLevel level, const AckFields& ack) const
   }
 }
 
-void SentStripes::prefetch_state(PrefetchLevel level, std::uint32_t turn_count) const {
+void SentStripes::prefetch_state(PrefetchLevel level) const {
   if (level == PrefetchLevel::kQueues) {
-    for (const std::uint32_t stripe_id : {queues_[0].ends.older_id, queues_[0].ends.newer_id}) {
+    for (const std::uint32_t stripe_id :
+         {queues_[0].ends.older_id, queues_[0].ends.newer_id, first_free_id_}) {
       if (stripe_id != kNoIndex) {
-        stripes_.prefetch_value(stripe_id);
+        prefetch_object(stripes_[stripe_id]);
       }
     }
-    stripes_.prefetch_free_list();
     prefetch_elements(timers_.get_first_entries(kPrefetchedHeapSize));
   } else if (level == PrefetchLevel::kRecords) {
     for (const auto& timer : timers_.get_first_entries(3)) {
       prefetch_object(stripes_[timer.index]);
     }
-    stripes_.prefetch_free_values(turn_count / 2);
+    if (first_free_id_ != kNoIndex) {
+      prefetch_object(stripes_[std::min(stripes_[first_free_id_].timer_state.next_free_id,
+                                        get_id_bound() - 1)]);
+    }
   }
 }
 
 void SentStripes::prefetch_neighbors(const SentStripe& stripe) const {
   if (stripe.is_queued) {
-    stripes_.prefetch_value(std::min(stripe.timer_state.queue_links.older_id, get_id_bound() - 1));
-    stripes_.prefetch_value(std::min(stripe.timer_state.queue_links.newer_id, get_id_bound() - 1));
+    const auto [older_id, newer_id] = stripe.timer_state.queue_links;
+    prefetch_object(stripes_[std::min(older_id, get_id_bound() - 1)]);
+    prefetch_object(stripes_[std::min(newer_id, get_id_bound() - 1)]);
   }
 }
 

@@ -1,10 +1,22 @@
 #include "transport/recovery/sent_stripes.hpp"
 
+#include <utility>
+
 namespace spray::transport {
 
+void SentStripes::add_free_record() {
+  if (stripes_.size() == stripes_.capacity()) {
+    stripes_.reserve(stripes_.size() + stripes_.size() / 4 + 1);
+  }
+  first_free_id_ = get_id_bound();
+  stripes_.emplace_back().timer_state = {.next_free_id = kNoIndex};
+}
+
 void SentStripes::release_stripe(std::uint32_t stripe_id) {
-  remove_from_queue(stripes_[stripe_id]);
-  stripes_.release(stripe_id);
+  SentStripe& stripe = stripes_[stripe_id];
+  remove_from_queue(stripe);
+  stripe.has_own_timer = false;
+  stripe.timer_state = {.next_free_id = std::exchange(first_free_id_, stripe_id)};
   update_deadline();
 }
 
