@@ -191,7 +191,12 @@ SPRAY_INLINE_AVX512 Mask is_less(Words left, Words right) {
 SPRAY_INLINE_AVX512 Mask is_equal(Words left, Words right) {
   return _mm512_cmpeq_epi64_mask(left, right);
 }
-SPRAY_INLINE_AVX512 unsigned get_bits(Mask mask) { return mask; }
+// Given a conversion, GCC 12 can spill the mask as one byte and load it as four.
+SPRAY_INLINE_AVX512 unsigned get_bits(Mask mask) {
+  unsigned bits;
+  asm("kmovb %1, %0" : "=r"(bits) : "k"(mask));
+  return bits;
+}
 SPRAY_INLINE_AVX512 Words select_words(Mask mask, Words if_true, Words if_false) {
   return _mm512_mask_mov_epi64(if_false, mask, if_true);
 }
@@ -215,7 +220,9 @@ using HalfMask = __mmask16;
 SPRAY_INLINE_AVX512 HalfMask is_half_at_most(Words left, Words right) {
   return _mm512_cmple_epi32_mask(left, right);
 }
-SPRAY_INLINE_AVX512 bool has_true_half(HalfMask mask) { return mask != 0; }
+SPRAY_INLINE_AVX512 bool has_true_half(HalfMask mask) {
+  return _kortestz_mask16_u8(mask, mask) == 0;
+}
 SPRAY_INLINE_AVX512 Words select_halves(HalfMask mask, Words if_true, Words if_false) {
   return _mm512_mask_mov_epi32(if_false, mask, if_true);
 }
