@@ -27,6 +27,14 @@ std::uint32_t get_scheduled_spine(const NicContext& nic, std::uint64_t slot, boo
   return (nic.location.port * profile.port_stride + position + offset) % profile.label_count;
 }
 
+std::uint32_t get_requested_spine(const NicContext& nic, const RouteRequest& request,
+                                  Picoseconds start_time) {
+  const std::uint64_t slot = nic.profile->paces_uplinks || request.is_core_paced
+                                 ? request.paced_stripe_count
+                                 : compute_slot(nic, start_time);
+  return get_scheduled_spine(nic, slot, request.peer_count > 1 && !request.is_core_paced);
+}
+
 // The ports of the next stripe of a NIC with more ready ports than a stripe has members. A port
 // that changes its stripe repeats and skips spines, so the planes rotate only if they are idle or
 // shared. A peer would otherwise always get the same ones.
@@ -120,11 +128,7 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
   std::uint32_t scheduled_spine =
       request.spines != nullptr && !request.is_core_paced ? request.spines->get_spine() : kNoIndex;
   if (scheduled_spine == kNoIndex) {
-    const std::uint64_t slot = profile.paces_uplinks || request.is_core_paced
-                                   ? request.paced_stripe_count
-                                   : compute_slot(nic, start_time);
-    scheduled_spine =
-        get_scheduled_spine(nic, slot, request.peer_count > 1 && !request.is_core_paced);
+    scheduled_spine = get_requested_spine(nic, request, start_time);
   }
   // A doubtful loss retires no route, and the timers can resonate with the cycle of the spines.
   if (scheduled_spine == request.lost_spine) [[unlikely]] {
