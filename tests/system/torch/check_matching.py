@@ -379,6 +379,8 @@ class ReachabilityTest(unittest.TestCase):
     def test_callbacks_that_can_call_a_collective(self) -> None:
         group, functions, reference = dist.group.WORLD, {"key": [dist.barrier]}, weakref.ref(dist.barrier)
         module, method, future = dist, group.barrier, torch.futures.Future()
+        tensor = torch.ones(1)
+        tensor.group = group
         for index, callback in enumerate((
             lambda _: dist.barrier(),
             lambda _: torch.distributed.barrier(),
@@ -386,6 +388,7 @@ class ReachabilityTest(unittest.TestCase):
             lambda _: module.barrier(),
             lambda _: group.barrier(),
             lambda _: method(),
+            lambda _: tensor.group.barrier(),
             lambda _: functions["key"][0](),
             lambda _: reference(),
             lambda _: create_gloo_group(),

@@ -77,7 +77,9 @@ def resolve_path(function: types.FunctionType, path: GlobalPath) -> object:
 
 def list_referents(value: object) -> Iterable[object]:
     value_type = type(value)
-    if value_type in LEAF_TYPES or any(value is function for function in LEAF_FUNCTIONS):
+    if value_type in LEAF_TYPES:
+        return getattr(value, "__dict__", {}).values()  # A tensor can have attributes.
+    if any(value is function for function in LEAF_FUNCTIONS):
         return ()
     if issubclass(value_type, OPAQUE_TYPES) or any(value is function for function in REFLECTIVE_FUNCTIONS):
         raise UnknownObjectError
