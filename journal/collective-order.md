@@ -29,7 +29,7 @@ Rank 0 runs `receive.then(f); all_reduce(x)`, and the message is late. In one pr
 The back end sees the same calls in both, but must wait in the first and must not in the second. Only `f` differs.
 
 So `spray_torch` wraps the three functions that attach a callback, and walks the objects that the callback can reach: its closure, defaults and the globals that its bytecode names. Anything unknown counts as a collective, so an imprecise answer
-costs a wait and never a tensor. It takes 9 to 20 us for a hook's callback. A later change of those objects is a race in the program, since the callback may already have run.
+costs a wait and never a tensor. It takes 9 to 26 us for a hook's callback. A later change of those objects is a race in the program, since the callback may already have run.
 
 The wrappers also show the order of the attachments, so two waiting callbacks no longer fail the group. The order is one list, in which a callback's own attachments precede it.
 
@@ -63,3 +63,12 @@ The small collectives show the [barrier beside a root](bugs/mismatched-roots-suc
 
 A hook whose callback is awaited keeps one bucket in flight beside the backward pass, where it could queue many. Here that cost about 30%; the other large rows are within the noise.
 `MAX` as a comparison and `where` took 36 to 50 ms against 32 to 34, so it is a loop.
+
+With the inspection, that hook's callback is not awaited, which `test_hooks_without_a_collective_in_their_callbacks_delay_no_call` shows. The gain in time is unproven: it could be measured only with four ranks on two cores of a loaded machine,
+where little can overlap. A step with the hook over a step without, in five alternating runs of 15 to 40 steps:
+
+| Version | Ratios |
+| --- | --- |
+| 0.4.0 | 1.00, 1.03, 1.03, 1.07, 1.12 |
+| Every callback is awaited | 1.10, 1.13, 1.17, 1.18, 1.19 |
+| With the inspection | 1.08, 1.11, 1.13, 1.15, 1.51 |
