@@ -19,3 +19,22 @@ What decided its layout, from a histogram of the bytes that differ between conse
 
 - After the key, both addresses and the packet index are predicted, only 10 bytes of a data stripe and 14 of an ACK change often. Sending those always is cheaper than a mask of 8 bytes.
 - In 57% of the main job's stripes all members' delays are multiples of a header's duration, and in 90% there are at most two residues. So a delay is one byte of such units, or else 3 bytes of picoseconds, without a branch. On typical hardware nearly all take 3.
+
+## On 32 machines of 8 cores
+
+The main job with 3/16 of its bytes, without checkpoints; bf2f6697 with each codec, in the order of the columns, row by row:
+
+| | Bit-packed | Byte-aligned | Mask of 64 bytes |
+| --- | --: | --: | --: |
+| Seconds | 25.6 | 32.1 | 40.0 |
+| | 39.2 | 41.9 | 35.1 |
+| | 31.2 | 47.8 | 34.5 |
+| GB sent | 20.6 | 27.1 | 39.5 |
+| Packing over simulating, in CPU time | 0.20 | 0.15 | 0.23 |
+
+The wall times decide nothing: the byte-aligned codec was slower than the bit-packed one in all three rounds, but the worst machine's steal time varied from 25 to 57% between the runs.
+So one build held both codecs and changed between them every second of the full job. Over 92 such changes, **a byte-aligned round took 0.98 of the time, with a standard error of 0.02**.
+It is kept for its CPU time, which counts on machines that are not stopped by their hosts. The logs for recovery hold the same bytes, so a worker's peak grew from 2.5 to 2.8 GiB in the short job.
+
+**Wrong guesses.** That whole runs in turn could compare codecs on shared hosts. And that the fastest format on one core would pack fastest in a worker: with twice the bytes, copying them into parcels and logs probably cost more than the format saved.
+Of the 11% of a worker's CPU time that the benchmark promised, about 5% arrived.

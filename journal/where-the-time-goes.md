@@ -291,3 +291,70 @@ In the windows the threads computed for 85.4% of the time, were descheduled for 
 2. Which codec gives the shortest round: the bit-packed one, the byte-aligned one, or one with twice the bytes? Loopback has no tunnel, so it cannot price a byte.
 3. What does a stall after a power loss, and that of a move, consist of? A local barrier is far shorter than the machines'.
 4. How long does the field job's output take at full size, and in what?
+
+## Before the seventh pass: 32 machines of 8 cores
+
+`make build` of bf2f6697, default options, one run. The digest equals one process's. It was measured after the work had begun, from the table above and 0.4.0's.
+
+160.7 s on 32 workers of 8 threads, 5.6 times the limit of 28.9 s: the leaves' 7390 s of CPU time, without packing, on all 256 cores. The owners sent 151.2 GB.
+
+| Part | Rounds | Time |
+| --- | --: | --: |
+| start-up | 1 | 1.2 s |
+| window | 1596 | 141.2 s |
+| checkpoint | 9 | 5.1 s |
+| recovery or move | 5 | 7.7 s |
+| step boundary | 1 | 0.8 s |
+| results and output |  | 4.7 s |
+
+The longest recoveries or moves: 4.07 s, 2.31 s, 1.17 s, 85.1 ms, 84.1 ms.
+
+| Phase, finished by | 50% | 90% | The last | Long tail |
+| --- | --: | --: | --: | --: |
+| Start-up | 796.3 ms | 1.00 s | 1.17 s | 172.6 ms |
+| Mean round: exchange | 14.2 ms | 21.0 ms | 32.1 ms | 11.1 ms |
+| Mean round: computing | 37.4 ms | 56.5 ms | 88.5 ms | 32.0 ms |
+| Typical round: exchange | 15.1 ms | 21.5 ms | 29.7 ms | 8.2 ms |
+| Typical round: computing | 38.1 ms | 57.9 ms | 82.9 ms | 25.0 ms |
+| Slowest 1% of rounds: exchange | 38.6 ms | 52.2 ms | 85.8 ms | 33.6 ms |
+| Slowest 1% of rounds: computing | 103.7 ms | 144.2 ms | 244.7 ms | 100.4 ms |
+| Mean checkpoint: pause | 256.1 ms | 346.3 ms | 457.1 ms | 110.8 ms |
+| Mean checkpoint: both copies on disk | 1.43 s | 2.70 s | 5.03 s | 2.33 s |
+| Results, from the last window | 1.82 s | 2.13 s | 2.14 s | 11.0 ms |
+| Output, on the coordinator |  |  | 3.42 s |  |
+
+| The owners' threads, up to each round's 90% | Share |
+| --- | --: |
+| Simulating | 26.5% |
+| Packing and unpacking | 6.5% |
+| Descheduled in a leaf: steal time or preemption | 8.3% |
+| Waiting for the exchange | 26.8% |
+| Waiting for the machine's other threads | 8.4% |
+| Waiting for slower machines | 23.6% |
+
+| Share of a machine's cores, over all rounds | 50% | 90% | Highest |
+| --- | --: | --: | --: |
+| Sending and receiving: the socket threads | 2.3% | 2.6% | 2.7% |
+| The kernel, for all processes | 6.5% | 7.5% | 8.5% |
+| Steal time | 6.1% | 20.0% | 26.1% |
+| Idle | 57.1% | 64.7% | 80.1% |
+| Waiting for the disk (iowait) | 0.1% | 0.2% | 0.4% |
+| Writes and fsync, in the background | 0.4% | 0.6% | 1.4% |
+
+| Why the last owner was behind the mean one | A round | In all |
+| --- | --: | --: |
+| Its last thread was descheduled: steal time or preemption | 21.3 ms | 34.1 s |
+| That thread woke late, or the main thread did | 10.6 ms | 17.0 s |
+| More CPU time for a packet: a slower machine | 6.4 ms | 10.2 s |
+| More work | -1.0 ms | -1.6 s |
+| Its input came later | 10.4 ms | 16.6 s |
+
+31 machines were last at least once. The most frequent ones' shares of the rounds, with their steal time: 14% (26%), 11% (21%), 9% (22%), 8% (12%), 8% (15%).
+
+The answer to question 2 is in [byte-aligned-codec.md](byte-aligned-codec.md), and that to question 3 in the entry on the catch-up. The coordinator's trace of the field job was lost when the files were copied, so question 4 was repeated below.
+
+## Questions for 32 machines of 8 cores, after the seventh pass
+
+1. The main job beside 0.4.0, alternately on the same machines, with a program between the runs that only computes and waits at a barrier. The table again.
+2. How long do a power loss, a silent loss and a move stall it?
+3. How long does the field job's output take?
