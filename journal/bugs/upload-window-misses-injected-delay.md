@@ -4,7 +4,7 @@ Found by an independent test of [the upload window](upload-window-inflates-time.
 
 ## Symptom
 
-After `spray inject` had delayed a NIC, many writes to it took far longer than in `spray run`: 1.86 times for the same fault of 200 us in a scenario, before that case was fixed.
+After `spray inject` had delayed a NIC, many writes to it took too long: with 600 us, 96 writes took 1.72 times as long as one of the same bytes, where `spray run` gives 1.22.
 
 ## Cause
 
