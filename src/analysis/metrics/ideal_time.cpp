@@ -7,6 +7,7 @@
 
 #include "analysis/metrics/dependency_bounds.hpp"
 #include "analysis/metrics/fault_cost.hpp"
+#include "base/bucket_sort.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -276,7 +277,7 @@ class LeafCalculator {
         }))) {
       return false;
     }
-    std::ranges::sort(transfers, {}, &Transfer::peer);
+    sort_by_buckets(transfers, [](const Transfer& transfer) { return transfer.peer; });
     // The largest connection at the latest start.
     Demand limit{
         .start = Picoseconds{0}, .forwarding_delay = Picoseconds{0}, .distance = max_distance};

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "analysis/metrics/added_delay.hpp"
+#include "base/bucket_sort.hpp"
 #include "scenario/limits.hpp"
 
 namespace spray::metrics {
@@ -54,7 +55,7 @@ class DemandQueue {
   }
 
  private:
-  static constexpr int kMaxPartitionCount = 8;
+  static constexpr int kMaxPartitionCount = 2;
 
   void select_next_demand() {
     if (is_sorted_ || demands_.empty()) {
@@ -62,7 +63,7 @@ class DemandQueue {
     }
     is_sorted_ = ++partition_count_ > kMaxPartitionCount;
     if (is_sorted_) {
-      std::ranges::sort(demands_, {}, &Demand::start);
+      sort_by_buckets(demands_, [](const Demand& demand) { return demand.start.count(); });
     } else {
       std::swap(demands_.front(), *std::ranges::min_element(demands_, {}, &Demand::start));
     }

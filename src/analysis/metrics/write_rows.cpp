@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <tuple>
+#include <utility>
 
 #include "analysis/metrics/csv_row.hpp"
+#include "base/bucket_sort.hpp"
 #include "base/hash.hpp"
 #include "transport/work.hpp"
 
@@ -58,19 +60,22 @@ std::uint64_t hash_write(const WriteRecord& record) {
 
 std::string format_write_rows(const std::vector<WriteRecord>& records) {
   struct SortEntry {
-    std::uint64_t ends;
+    std::int64_t ends;
     const WriteRecord* record;
   };
   std::vector<SortEntry> entries;
   entries.reserve(records.size());
   for (const WriteRecord& record : records) {
-    entries.push_back({std::uint64_t{record.destination} << 32 | record.source, &record});
+    entries.push_back({std::int64_t{record.destination} << 32 | record.source, &record});
   }
-  std::sort(entries.begin(), entries.end(), [](const SortEntry& left, const SortEntry& right) {
-    return left.ends != right.ends ? left.ends < right.ends
-                                   : std::tie(left.record->connection, left.record->message) <
-                                         std::tie(right.record->connection, right.record->message);
-  });
+  sort_by_buckets(std::span(entries), [](const SortEntry& entry) { return entry.ends; });
+  for (auto begin = entries.begin(); begin != entries.end();) {
+    const auto end = std::find_if(begin, entries.end(),
+                                  [&](const SortEntry& entry) { return entry.ends != begin->ends; });
+    std::ranges::sort(std::exchange(begin, end), end, {}, [](const SortEntry& entry) {
+      return std::tie(entry.record->connection, entry.record->message);
+    });
+  }
 
   std::string text;
   text.reserve(records.size() * kTypicalRowSize);

@@ -428,14 +428,12 @@ LoggingPeriods compute_logging_periods(const Evidence& evidence) {
 
 JoinedLog join_logs(const Scenario& scenario, const ComponentIndex& components,
                     const Evidence& evidence, std::uint32_t thread_count) {
-  // Each thread takes about as much memory as the logs have.
-  constexpr std::uint32_t kMaxThreadCount = 4;
   const DepartureTable table(evidence);
   std::vector<PlaneLog> plane_logs(scenario.fabric.plane_count);
   const std::uint32_t share_count =
       table.get_departures().size() < kMinParallelStripeCount
           ? 1
-          : std::min({thread_count, scenario.fabric.plane_count, kMaxThreadCount});
+          : std::min({thread_count, scenario.fabric.plane_count, kMaxJoinThreadCount});
   std::atomic<std::uint32_t> next_plane = 0;
   run_in_parallel(share_count, share_count, [&](std::size_t /*share*/) {
     PacketClassifier classifier(scenario, components, evidence, table);

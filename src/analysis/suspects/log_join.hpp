@@ -7,6 +7,9 @@
 
 namespace spray::suspects {
 
+// Each thread of join_logs takes about as much memory as the logs have.
+inline constexpr std::uint32_t kMaxJoinThreadCount = 4;
+
 struct JoinedLog {
   LoggingPeriods periods;
   std::vector<LoggedStripe> stripes;  // In time order.

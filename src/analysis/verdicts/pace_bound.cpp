@@ -1,12 +1,12 @@
 #include "analysis/verdicts/pace_bound.hpp"
 
 #include <algorithm>
-#include <functional>
 #include <limits>
 #include <utility>
 
 #include "analysis/verdicts/pace_windows.hpp"
 #include "analysis/verdicts/surviving_capacity.hpp"
+#include "base/bucket_sort.hpp"
 
 namespace spray::metrics {
 namespace {
@@ -28,7 +28,7 @@ class ReceiverBacklog {
             {round_up_to_slot(post_time + compute_owing_delay(context, write)), 0, size});
       }
     }
-    std::ranges::sort(events_, std::greater{}, &Event::slot);
+    sort_by_buckets(std::span(events_), [](const Event& event) { return -event.slot; });
   }
 
   // Advances to `slot`, which must not decrease. Returns the bytes placed on the way.

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <bit>
-#include <functional>
 
+#include "base/bucket_sort.hpp"
 #include "base/flat_map.hpp"
 
 namespace spray::metrics {
@@ -151,8 +151,9 @@ class RecoveryMeter::Receiver {
       posts_.push_back({times.post_time, *sender_index, write.size});
       placements_.push_back({times.placement_time, *sender_index, write.size});
     }
-    std::ranges::sort(posts_, std::greater{}, &WriteEvent::time);
-    std::ranges::sort(placements_, std::greater{}, &WriteEvent::time);
+    const auto get_key = [](const WriteEvent& event) { return -event.time.count(); };
+    sort_by_buckets(std::span(posts_), get_key);
+    sort_by_buckets(std::span(placements_), get_key);
   }
 
   // `slot` must not decrease.

@@ -9,6 +9,7 @@
 
 #include "analysis/verdicts/backlog_table.hpp"
 #include "analysis/verdicts/pace_windows.hpp"
+#include "base/bucket_sort.hpp"
 #include "base/prefetch.hpp"
 
 namespace spray::metrics {
@@ -38,7 +39,7 @@ class StepReplay {
     for (const ReceiverRecord& record : records) {
       load_receiver(record, chunk.step);
     }
-    std::ranges::stable_sort(events_, std::greater{}, &WriteEvent::slot);
+    sort_by_buckets(std::span(events_), [](const WriteEvent& event) { return -event.slot; });
     std::ranges::sort(undecided_windows_, std::greater{}, &ReceiverWindow::slot);
     unseen_event_count_ = events_.size();
   }
