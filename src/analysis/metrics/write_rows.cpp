@@ -70,8 +70,8 @@ std::string format_write_rows(const std::vector<WriteRecord>& records) {
   }
   sort_by_buckets(std::span(entries), [](const SortEntry& entry) { return entry.ends; });
   for (auto begin = entries.begin(); begin != entries.end();) {
-    const auto end = std::find_if(begin, entries.end(),
-                                  [&](const SortEntry& entry) { return entry.ends != begin->ends; });
+    const auto end = std::find_if(
+        begin, entries.end(), [&](const SortEntry& entry) { return entry.ends != begin->ends; });
     std::ranges::sort(std::exchange(begin, end), end, {}, [](const SortEntry& entry) {
       return std::tie(entry.record->connection, entry.record->message);
     });

@@ -1,12 +1,18 @@
 #include "analysis/suspects/explainer.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <queue>
 #include <ranges>
 #include <tuple>
 
+#include "base/bucket_sort.hpp"
+#include "base/prefetch.hpp"
+
 namespace spray::suspects {
 namespace {
+
+constexpr std::size_t kLookahead = 12;  // In groups, for prefetching.
 
 std::vector<EventId> merge_events(auto&& hypotheses) {
   std::vector<EventId> events;
@@ -159,8 +165,11 @@ class Explainer::GroupQueue {
  public:
   using Entry = std::pair<double, std::size_t>;
 
+  // `entries` have positive gains and ascending indexes.
   explicit GroupQueue(std::vector<Entry> entries) : sorted_entries_(std::move(entries)) {
-    std::ranges::sort(sorted_entries_);
+    // The bits of positive numbers are in their order.
+    sort_by_buckets(std::span(sorted_entries_),
+                    [](const Entry& entry) { return std::bit_cast<std::int64_t>(entry.first); });
   }
 
   // 0 if the queue is empty.
@@ -168,6 +177,12 @@ class Explainer::GroupQueue {
     return is_heap_first()           ? heap_.top().first
            : sorted_entries_.empty() ? 0.0
                                      : sorted_entries_.back().first;
+  }
+  // Of a group that is popped about `distance` entries later, or else 0.
+  [[nodiscard]] std::size_t get_later_index(std::size_t distance) const {
+    return distance < sorted_entries_.size()
+               ? sorted_entries_.rbegin()[static_cast<std::ptrdiff_t>(distance)].second
+               : 0;
   }
   // Requires an entry.
   Entry pop_entry() {
@@ -211,7 +226,7 @@ double Explainer::bound_gain(const ComponentEvents& group, double min_gain) cons
 std::size_t Explainer::prefetch_gains(std::span<const ComponentEvents> groups,
                                       GroupQueue& queue) const {
   // The work for a thread repays its start, and later additions outdate few of the gains.
-  constexpr std::size_t kThreadEventCount = 4096;
+  constexpr std::size_t kThreadEventCount = 16384;
   constexpr std::size_t kTaskEventCount = 256;
   ThreadBudget& threads = likelihood.get_threads();
   const std::size_t max_event_count = (threads.get_idle_count() + 1) * kThreadEventCount;
@@ -221,6 +236,7 @@ std::size_t Explainer::prefetch_gains(std::span<const ComponentEvents> groups,
   std::size_t task_event_count = 0;
   while (queue.get_top_gain() > 0 && event_count < max_event_count) {
     entries.push_back(queue.pop_entry());
+    prefetch_line(&groups[queue.get_later_index(kLookahead)]);
     // A large group occupies only one thread.
     const std::size_t count =
         std::min(groups[entries.back().second].events.size(), kThreadEventCount);
@@ -232,12 +248,19 @@ std::size_t Explainer::prefetch_gains(std::span<const ComponentEvents> groups,
     }
   }
   task_ends.push_back(entries.size());
+  const auto get_group = [&](std::size_t index) -> const ComponentEvents& {
+    return groups[entries[std::min(index, entries.size() - 1)].second];
+  };
   std::atomic<std::size_t> next_task = 1;
   threads.run_on_idle_threads(event_count / kMinParallelEventCount + 1, [&] {
     for (std::size_t task = next_task++; task < task_ends.size(); task = next_task++) {
       for (std::size_t index = task_ends[task - 1]; index < task_ends[task]; ++index) {
+        // Most groups have few events, and their time would be that of dependent cache misses.
+        prefetch_line(&get_group(index + kLookahead / 2));
+        prefetch_line(get_group(index + kLookahead / 3).events.data());
+        likelihood.prefetch_event(get_group(index + kLookahead / 6).events.front());
         const double next_gain = index + 1 < entries.size() ? entries[index + 1].first : 0.0;
-        std::ignore = bound_gain(groups[entries[index].second], next_gain / 2);
+        std::ignore = bound_gain(get_group(index), next_gain / 2);
       }
     }
   });
@@ -275,6 +298,9 @@ std::vector<const ComponentEvents*> Explainer::add_best_groups(
       prefetched_count = prefetch_gains(groups, queue);
     }
     prefetched_count -= prefetched_count != 0 ? 1 : 0;
+    prefetch_line(&groups[queue.get_later_index(kLookahead)]);
+    prefetch_line(groups[queue.get_later_index(kLookahead / 2)].events.data());
+    likelihood.prefetch_event(groups[queue.get_later_index(kLookahead / 4)].events.front());
     const std::size_t index = queue.pop_entry().second;
     const double next_gain = queue.get_top_gain();
     const ComponentEvents& group = groups[index];

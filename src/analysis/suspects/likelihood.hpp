@@ -74,6 +74,10 @@ class Likelihood {
   void set_survival(EventId id, double survival);
   // The most that any hypothesis can gain from the event.
   [[nodiscard]] double get_max_gain(EventId id) const { return states_[id].max_gain; }
+  void prefetch_event(ComponentEvent event) const {
+    prefetch_line(&states_[event.id]);
+    table_.prefetch_event(event);
+  }
   // Of the event and its survival.
   [[nodiscard]] std::uint64_t hash_event(EventId id) const;
 

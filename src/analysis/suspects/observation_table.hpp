@@ -12,6 +12,7 @@
 #include "analysis/suspects/log_join.hpp"
 #include "analysis/suspects/packet_counter.hpp"
 #include "analysis/suspects/time_index.hpp"
+#include "base/prefetch.hpp"
 
 namespace spray::suspects {
 
@@ -105,6 +106,10 @@ class ObservationTable {
   // With `is_one_way`, which requires a link, of the packets in the event's direction.
   [[nodiscard]] const Exposure& get_exposure(ComponentEvent event, bool is_one_way) const {
     return exposures_[event.exposure_index + (is_one_way ? 1 : 0)];
+  }
+  void prefetch_event(ComponentEvent event) const {
+    prefetch_line(&times_[event.id]);
+    prefetch_line(&exposures_[event.exposure_index]);
   }
   // The exposure of the whole fabric to a signal that has events.
   [[nodiscard]] double get_total_exposure(Signal signal) const { return total_exposures_[signal]; }

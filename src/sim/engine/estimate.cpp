@@ -9,6 +9,7 @@
 #include "analysis/metrics/chain_recorder.hpp"
 #include "analysis/metrics/write_rows.hpp"
 #include "analysis/suspects/evidence_collector.hpp"
+#include "analysis/suspects/log_join.hpp"
 #include "analysis/verdicts/failure_period.hpp"
 #include "scenario/block_dependencies.hpp"
 #include "scenario/limits.hpp"
@@ -63,7 +64,8 @@ constexpr double kDirectoryBytesPerLink = 2.25;
 constexpr double kDirectoryBytesPerLeaf = 14.0;
 // For each byte of the packet logs: during the run, and in the analysis that follows it.
 constexpr double kBytesPerLoggedByte = 1.5;
-constexpr double kAnalysisBytesPerLoggedByte = 3.3;
+constexpr double kAnalysisBytesPerLoggedByte = 2.5;
+constexpr double kAnalysisBytesPerLoggedByteAndThread = 0.8;
 constexpr double kLogGrowthPerLossRate = 8.0;  // Each retransmission is a stripe of its own.
 constexpr double kThreadBytesPerPacket = 2.5 * kMemberSize;
 constexpr double kBytesPerRow = 200.0;          // Of writes.csv: the record, then its text.
@@ -561,7 +563,10 @@ std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_coun
   const double log_size = estimate_packet_log_size(model);
   const auto output_size = static_cast<std::uint64_t>(
       std::max(estimate_result_size(model), kBytesPerLoggedByte * log_size));
-  const auto analysis_size = static_cast<std::uint64_t>(kAnalysisBytesPerLoggedByte * log_size);
+  const auto analysis_size = static_cast<std::uint64_t>(
+      (kAnalysisBytesPerLoggedByte + kAnalysisBytesPerLoggedByteAndThread *
+                                         std::min(thread_count, suspects::kMaxJoinThreadCount)) *
+      log_size);
   return model_size +
          std::max(engine_size + output_size, (thread_count > 1 ? engine_size : 0) + analysis_size);
 }
