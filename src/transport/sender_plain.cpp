@@ -1,3 +1,6 @@
+// Shortcuts of poll_general_data and handle_ack, with the same effects. A rule that is added there
+// needs a condition here, unless both call the same function (journal/plain-sender.md).
+
 #include "base/inlining.hpp"
 #include "transport/sender.hpp"
 
