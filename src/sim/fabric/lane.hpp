@@ -174,6 +174,10 @@ class HeldLanes {
     packets_.clear();
     segments_.clear();
   }
+  void release_storage() {
+    packets_.release_storage();
+    segments_.release_storage();
+  }
 
   // kMaxBlockSize more packets are readable after these, if there are any.
   [[nodiscard]] std::span<const Packet> get_packets() const { return packets_; }

@@ -98,6 +98,7 @@ void SwitchPorts::run_matrix(const Run& run, Buffer<Packet>& arrivals) {
       Picoseconds{packet_word::kHorizonTime - packet_word::kMinTime}) {
     release_held_rows(arrivals);
   }
+  const bool follows_scalar_run = held_rows_.empty();
   arrivals.append(held_.get_packets());
   held_.clear();
   const std::size_t packet_count = arrivals.size() + held_rows_.words.size();
@@ -125,6 +126,8 @@ void SwitchPorts::run_matrix(const Run& run, Buffer<Packet>& arrivals) {
   matrix.lossy_ranges.clear();
   if (4 * matrix.rejected_packets.size() > packet_count) {
     matrix_backoff_ = kMatrixBackoffRunCount;
+  } else if (follows_scalar_run && !held_rows_.empty()) {
+    held_.release_storage();  // It has had room for all the ports.
   }
 }
 
