@@ -230,8 +230,10 @@ TEST(DeterminismTest, SuspendedWindowsDoNotChangeResults) {
 }
 
 TEST(DeterminismTest, PlainSenderDoesNotChangeResults) {
+  std::uint32_t scenario_count = 0;
   std::uint32_t plain_count = 0;
   const auto check = [&](Scenario scenario) {
+    ++scenario_count;
     if (!scenario.fabric.has_pods()) {
       scenario.fabric.spine_count = std::max(scenario.fabric.spine_count, 33U);
     }
@@ -250,7 +252,7 @@ TEST(DeterminismTest, PlainSenderDoesNotChangeResults) {
   EXPECT_EQ(plain_count, 2);
   check_random_scenarios(2'000'000, 100, check);
   check_random_scenarios(fuzz::kFirstTieredSeed + 2000, 50, check);
-  EXPECT_GE(plain_count, 20);
+  EXPECT_GE(7 * plain_count, scenario_count);
 }
 
 TEST(DeterminismTest, VectorInstructionsDoNotChangeResults) {
