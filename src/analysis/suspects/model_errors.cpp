@@ -96,7 +96,6 @@ ModelErrors::Finding ModelErrors::make_finding(const Scenario& scenario, Compone
       !components.spans_planes(component);
   const double event_weight =
       is_switch || is_pooled(components.get_component(component)) ? 1 / kMinEventShare : 1.0;
-  bool has_outage = false;
   for (const Hypothesis& hypothesis : hypotheses) {
     const Cause cause = classify_cause(scenario, table_, hypothesis);
     const Signal signal = hypothesis.population.signal;
@@ -109,9 +108,11 @@ ModelErrors::Finding ModelErrors::make_finding(const Scenario& scenario, Compone
     finding.influences.push_back({&hypothesis, cause == Cause::kFault, duration,
                                   bound_survivals(scenario, table_, hypothesis, cause)});
     if (cause == Cause::kFault) {
-      has_outage |= components.is_link_component(component) &&
-                    !is_pooled(components.get_component(component)) &&
-                    count_outages(scenario, table_, hypothesis) != 0;
+      if (components.is_link_component(component) &&
+          !is_pooled(components.get_component(component)) &&
+          count_outages(scenario, table_, hypothesis) != 0) {
+        add_downtimes(hypothesis, finding.downtimes);
+      }
       finding.weight +=
           static_cast<double>(hypothesis.events.size()) *
           (is_port_signal(signal)                               ? kPortWeight
@@ -119,28 +120,26 @@ ModelErrors::Finding ModelErrors::make_finding(const Scenario& scenario, Compone
                                                                 : event_weight);
     }
   }
-  if (has_outage) {
-    add_downtimes(finding);
-  }
   return finding;
 }
 
-void ModelErrors::add_downtimes(Finding& finding) const {
-  for (const Influence& influence : finding.influences) {
-    const Hypothesis& hypothesis = *influence.hypothesis;
-    if (!influence.is_fault || is_lateness(hypothesis.population.signal)) {
-      continue;
+void ModelErrors::add_downtimes(const Hypothesis& outage, std::vector<Downtime>& downtimes) const {
+  // One event stands for all outages that a port has signalled.
+  Picoseconds duration{0};
+  if (outage.population.signal == Signal::kPortDown) {
+    for (const EventId id : outage.events) {
+      duration = std::max(duration, table_.get_events()[id].duration);
     }
-    // One event stands for all outages that a port has signalled.
-    Picoseconds duration{0};
-    if (hypothesis.population.signal == Signal::kPortDown) {
-      for (const EventId id : hypothesis.events) {
-        duration = std::max(duration, table_.get_events()[id].duration);
-      }
-    }
-    for (const Interval& interval : hypothesis.intervals) {
-      finding.downtimes.push_back({hypothesis.population.sides, interval.begin - blur_time_,
-                                   interval.end + duration + blur_time_});
+  }
+  // A stray interval can have the first events of a switch's outage.
+  const double min_count =
+      kMinEventShare *
+      static_cast<double>(
+          std::ranges::max(outage.intervals, {}, &Interval::event_count).event_count);
+  for (const Interval& interval : outage.intervals) {
+    if (static_cast<double>(interval.event_count) >= min_count) {
+      downtimes.push_back({outage.population.sides, interval.begin - blur_time_,
+                           interval.end + duration + blur_time_});
     }
   }
 }

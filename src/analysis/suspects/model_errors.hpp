@@ -39,7 +39,7 @@ class ModelErrors {
     Picoseconds duration;  // After each of its intervals.
     BySignal<double> survivals;
   };
-  // The time from the first event of an interval until a logged packet crosses the link again.
+  // The time from the first event of an outage until a logged packet crosses the link again.
   struct Downtime {
     SideMask sides;
     Picoseconds begin;
@@ -54,7 +54,7 @@ class ModelErrors {
 
   [[nodiscard]] Finding make_finding(const Scenario& scenario, ComponentId component,
                                      std::span<const Hypothesis> hypotheses) const;
-  void add_downtimes(Finding& finding) const;
+  void add_downtimes(const Hypothesis& outage, std::vector<Downtime>& downtimes) const;
   void set_downtime_ends();
 
   const ObservationTable& table_;

@@ -67,10 +67,11 @@ class SuspectsScaleTest(SuspectsScaleTestCase):
         self.assertEqual(confirmed, faulty)
 
     def test_dead_spine_is_confirmed_after_outages_of_its_links(self) -> None:
-        faulty, _, confirmed = self.run_scenario("""
-            fabric = {hosts=32, nics_per_host=1, nics_per_leaf=8, planes=2, spines=8}
-            job = {steps=10, step_period="1ms"}
-            traffic = [{pattern="all-to-all", size="128KiB"}]
-            fault = [{target="fabric-link", plane=0, leaf="0-2", spine=0, kind="down", silent=true, duration="300us", stagger="1ms"},
-                     {target="spine", plane=0, spine=0, kind="down", silent=true, at="5ms"}]""")
-        self.assertEqual(confirmed, faulty)
+        for seed in range(1, 4):
+            faulty, _, confirmed = self.run_scenario(f"seed = {seed}" + """
+                fabric = {hosts=32, nics_per_host=1, nics_per_leaf=8, planes=2, spines=8}
+                job = {steps=10, step_period="1ms"}
+                traffic = [{pattern="all-to-all", size="128KiB"}]
+                fault = [{target="fabric-link", plane=0, leaf="0-2", spine=0, kind="down", silent=true, duration="300us", stagger="1ms"},
+                         {target="spine", plane=0, spine=0, kind="down", silent=true, at="5ms"}]""")
+            self.assertEqual(confirmed, faulty, seed)
