@@ -34,6 +34,7 @@ constexpr double kLeafBytesPerPacket = kMemberSize;
 constexpr double kEntropyBytesPerPacket = 1.5 * kMemberSize;  // Members take unrelated paths.
 // A NIC with several peers meets standing queues. A fault deepens them, and splits stripes.
 constexpr double kQueueBytesPerPacket = 2.6 * kMemberSize;
+constexpr double kEntropyQueueFactor = 3.5;
 constexpr double kFaultQueueBytesPerPacket = 4.3 * kLonePacketSize;
 constexpr double kMaxFaultQueuePacketsPerConnection = 2.0 / 3;
 // For each packet in flight with real bytes, which has its own stripe and an attachment.
@@ -66,6 +67,7 @@ constexpr double kDirectoryBytesPerLeaf = 14.0;
 constexpr double kBytesPerLoggedByte = 1.5;
 constexpr double kAnalysisBytesPerLoggedByte = 2.5;
 constexpr double kAnalysisBytesPerLoggedByteAndThread = 0.8;
+constexpr double kThreadedAnalysisBytesPerLoggedByte = 5.0;  // Each thread has its own heap.
 constexpr double kLogGrowthPerLossRate = 8.0;  // Each retransmission is a stripe of its own.
 constexpr double kThreadBytesPerPacket = 2.5 * kMemberSize;
 constexpr double kBytesPerRow = 200.0;          // Of writes.csv: the record, then its text.
@@ -246,7 +248,8 @@ double estimate_flight_size(const Model& model, std::uint32_t leaf) {
                     std::min(model.loss_rates.mean, kMaxBurstLossRate) +
                 sizeof(Batch) * std::min<double>(model.topology.get_leaf_count(), connection_count);
   if (connection_count > static_cast<double>(nics.size())) {
-    size += kQueueBytesPerPacket * flight.queued_share * active_count;
+    size += kQueueBytesPerPacket * flight.queued_share * active_count *
+            (model.network.has_entropy_labels ? kEntropyQueueFactor : 1.0);
     if (!model.scenario.faults.empty()) {
       size += kFaultQueueBytesPerPacket *
               std::min(active_count, kMaxFaultQueuePacketsPerConnection * connection_count);
@@ -563,12 +566,11 @@ std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_coun
   const double log_size = estimate_packet_log_size(model);
   const auto output_size = static_cast<std::uint64_t>(
       std::max(estimate_result_size(model), kBytesPerLoggedByte * log_size));
-  const auto analysis_size = static_cast<std::uint64_t>(
-      (kAnalysisBytesPerLoggedByte + kAnalysisBytesPerLoggedByteAndThread *
-                                         std::min(thread_count, suspects::kMaxJoinThreadCount)) *
-      log_size);
-  return model_size +
-         std::max(engine_size + output_size, (thread_count > 1 ? engine_size : 0) + analysis_size);
+  const std::uint64_t analysis_size =
+      thread_count > 1
+          ? engine_size + static_cast<std::uint64_t>(kThreadedAnalysisBytesPerLoggedByte * log_size)
+          : static_cast<std::uint64_t>(kAnalysisBytesPerLoggedByte * log_size);
+  return model_size + std::max(engine_size + output_size, analysis_size);
 }
 
 }  // namespace spray::engine

@@ -15,9 +15,10 @@ using Seconds = std::chrono::duration<double>;
 // A NIC's packets stay in the tables of the leaves for at least this part of a round trip.
 constexpr double kMinActiveRoundTripCount = 0.7;
 // The writes that end within so many round trips of a NIC's last have parity at once. Equal writes
-// end in turn, unless jitter or a fault disturbs the order. Of drawn ones, the short end early.
+// end in turn, unless jitter or losses disturb the order. Of drawn ones, the short end early.
 constexpr double kOrderedTailRoundTripCount = 2.4;
 constexpr double kDisturbedTailRoundTripCount = 5.3;
+constexpr double kMinDisturbingLossRate = 0.004;
 constexpr double kDrawnTailRoundTripCount = 1.4;
 // As in Sender::count_parity_rows: the packets for each row with one peer, and with several.
 constexpr double kMinPacketsPerParityRow = 16.0;
@@ -80,7 +81,7 @@ NicWrites sum_nic_writes(const Model& model, NicId nic) {
 double estimate_parity_row_count(const Model& model, const NicWrites& writes) {
   const workload::TrafficLoad& load = writes.load;
   const Seconds round_trip = model.environment.profile.round_trip;
-  const bool is_disturbed = writes.has_jitter || !model.scenario.faults.empty();
+  const bool is_disturbed = writes.has_jitter || model.loss_rates.mean >= kMinDisturbingLossRate;
   const Seconds tail_duration = round_trip * (writes.has_drawn_sizes ? kDrawnTailRoundTripCount
                                               : is_disturbed         ? kDisturbedTailRoundTripCount
                                                                      : kOrderedTailRoundTripCount);
