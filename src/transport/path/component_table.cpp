@@ -1,28 +1,22 @@
 #include "transport/path/component_table.hpp"
 
-#include "base/binary_search.hpp"
-
 namespace spray::transport {
 namespace {
 
-// The index of the first entry whose key is at least `key`.
-std::size_t find_lower_bound(std::span<const ComponentTable::Entry> entries, std::uint64_t key) {
-  return find_partition_index(entries,
-                              [&](const auto& entry) { return entry.component.key < key; });
-}
+std::uint64_t get_entry_key(const ComponentTable::Entry& entry) { return entry.component.key; }
 
 }  // namespace
 
 std::span<const ComponentTable::Entry> ComponentTable::find_planes(Component component) const {
   const std::uint64_t first_key = component.key - component.get_plane();
-  const auto first = entries_.begin() + find_lower_bound(entries_, first_key);
+  const auto first = std::ranges::lower_bound(entries_, first_key, {}, get_entry_key);
   return {first, std::find_if(first, entries_.end(), [&](const Entry& entry) {
             return entry.component.key >= first_key + kMaxPlaneCount;
           })};
 }
 
 ComponentHealth ComponentTable::get_health(Component component) const {
-  const auto entry = entries_.begin() + find_lower_bound(entries_, component.key);
+  const auto entry = std::ranges::lower_bound(entries_, component.key, {}, get_entry_key);
   return entry != entries_.end() && entry->component.key == component.key ? entry->health
                                                                           : ComponentHealth{};
 }
@@ -40,7 +34,7 @@ void ComponentTable::record_event(NicContext& nic, Component component, bool is_
 
 ComponentTable::Entry& ComponentTable::open_entry(NicContext& nic, Component component,
                                                   Picoseconds now) {
-  auto entry = entries_.begin() + find_lower_bound(entries_, component.key);
+  auto entry = std::ranges::lower_bound(entries_, component.key, {}, get_entry_key);
   if (entry != entries_.end() && entry->component.key == component.key) {
     return *entry;
   }
@@ -53,7 +47,7 @@ ComponentTable::Entry& ComponentTable::open_entry(NicContext& nic, Component com
     apply_update(nic, *evicted, now, [](Entry& other) { other.health = {}; });
     entries_.erase(evicted);
     update_summary(nic);
-    entry = entries_.begin() + find_lower_bound(entries_, component.key);
+    entry = std::ranges::lower_bound(entries_, component.key, {}, get_entry_key);
   }
   return *entries_.insert(entry, {.component = component, .probe_target = component.get_node()});
 }
