@@ -16,7 +16,7 @@ namespace spray::cluster {
 LeafPreloader::LeafPreloader(std::shared_ptr<const Scenario> scenario,
                              std::shared_ptr<const Plan> plan, std::uint32_t member,
                              std::shared_ptr<SharedModel> model, ImageService& images,
-                             std::uint32_t thread_count, std::function<void()> handle_end)
+                             std::uint32_t thread_count, const std::function<void()>& handle_end)
     : scenario_(std::move(scenario)),
       plan_(std::move(plan)),
       member_(member),

@@ -19,7 +19,7 @@ class LeafPreloader {
   // `model` is that of the member's current leaves, or null. `handle_end` runs on any thread.
   LeafPreloader(std::shared_ptr<const Scenario> scenario, std::shared_ptr<const Plan> plan,
                 std::uint32_t member, std::shared_ptr<SharedModel> model, ImageService& images,
-                std::uint32_t thread_count, std::function<void()> handle_end);
+                std::uint32_t thread_count, const std::function<void()>& handle_end);
 
   [[nodiscard]] std::uint64_t get_sequence() const { return plan_->checkpoint.sequence; }
 
