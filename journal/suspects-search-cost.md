@@ -32,7 +32,7 @@ and each attempt to replace that component fitted every link of every route.
 A fit reads only probabilities that are rounded to `float`, and the cache's key hashes those, so no result depends on what the shared cache holds.
 The links' replacements are found against one state and applied in order; one whose events have changed meanwhile is found again. One thread does the same.
 
-What stands in the way: each round's greedy pass over all events is serial, and so are the merges and the join of the logs. They are about half of the field job's remaining time.
+[serial-phases.md](serial-phases.md) has a later pass. What stood in the way: each round's greedy pass over all events is serial, and so are the merges and the join of the logs. They are about half of the field job's remaining time.
 With 5,243 dead links at 8,192 hosts, three threads kept only 1.3 cores busy for about 13 s. The full-size field job, on 16 machines without writes.csv, still spent about 45 s after its last step, on the search and the other results.
 
 ThreadSanitizer made a small run with faults take 16 s instead of 4, which CI cannot afford in every test. tests/unit/suspects compiles its own instrumented copy of the search.
