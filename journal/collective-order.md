@@ -9,46 +9,42 @@ A callback runs on a thread of the back end if it is attached before the future 
 
 ## Options
 
-The rows in bold were built. The others fail on the programs named.
+Only the last was built. The others fail on the programs named.
 
-| Option | Result |
+| Option | Why not |
 | --- | --- |
-| Match by the parent's sequence number and an index | One rank may call in a callback what another calls directly, as the receiver and the sender of a message do. Their later collectives then match wrongly |
+| Match by the parent's sequence number and an index | A rank that runs the callback inline does not know the parent |
 | `getFuture` waits for the job, so every callback is inline | Plain DDP takes a future for each bucket, and would lose all overlap with the backward pass |
+| Queue later collectives behind the callbacks, without blocking the caller | In `g = f.then(x); all_reduce(); g.then(y)`, a rank whose `g` is incomplete would put `y` before the all-reduce, and another after it. To the back end this equals PowerSGD's race, so it cannot be refused either |
 | Every collective waits for the thread's earlier futures | Exact, but it also blocks programs without callbacks, and can deadlock them |
-| **It waits for the earlier futures that have callbacks** | Deadlocked a program whose callback on another group's barrier only sets a flag |
-| **The same, but only a second for a receive or another group** | [Wrong sums](bugs/late-callback-swaps-collectives.md) after that second. A hook kept one bucket in flight, and two callbacks that waited at once failed the group |
-| Pass a late callback only if all ranks call from the same Python stack | Every call pays for the stack, a loop defeats it, and a timer still chooses between a result and an error |
-| The ranks negotiate whether to pass | They learn nothing more: see the next section |
-| Queue the collective behind the callback, without blocking the caller | A queued job needs a timeout of its own, and a future that a callback completes by hand loses its position |
-| **It waits, up to the group's timeout, for the earlier callbacks that can reach a collective** | Chosen |
+| **Every collective and `getFuture` waits for the earlier futures that have callbacks** | Chosen |
 
-## Why the callback itself must be inspected
+The order is then that in which every callback ran inline. It needs one private fact, whether a future has callbacks, which an explicit template instantiation reads. A PyTorch that renames the member fails the build.
 
-Rank 0 runs `receive.then(f); all_reduce(x)`, and the message is late. In one program `f` calls a collective, which rank 1 calls before `all_reduce(x)`. In the other `f` sets a flag, and rank 1 sends only after its `all_reduce(x)`.
-The back end sees the same calls in both, but must wait in the first and must not in the second. Only `f` differs.
+One case has no order: callbacks are attached to two incomplete futures with no call between, and both call a collective. A rank whose futures were complete runs them in the order of attachment, which the others cannot see.
+A rank that meets this fails the group.
 
-So `spray_torch` wraps the three functions that attach a callback, and walks the objects that the callback can reach: its closure, defaults and the globals that its bytecode names. Anything unknown counts as a collective, so an imprecise answer
-costs a wait and never a tensor. It takes 9 to 26 us for a hook's callback. A later change of those objects is a race in the program, since the callback may already have run.
+## The scope of the wait
 
-The wrappers also show the order of the attachments, so two waiting callbacks no longer fail the group. The order is one list, in which a callback's own attachments precede it.
+The first version kept one list for each thread, over all groups. An independent test found two faults in it.
 
-| Case | Handling |
-| --- | --- |
-| `g = f.then(a); f.then(b); g.then(c)` | PyTorch runs `c` before `b` on one thread, where it would wait for `b`. A callback of a derived future that can call a collective gets its own thread |
-| A callback completes a future that the program has made | Its callbacks would run in the position of the first. Attaching one that can call a collective waits for the earlier callbacks |
-| A callback from C++ | It shows as a callback beyond those that the wrappers counted, in a private list that an explicit template instantiation reads. A PyTorch that renames the member fails the build |
+| Program | Result | Now |
+| --- | --- | --- |
+| A callback on a barrier of a second group only sets a flag, while the first group continues | Deadlock: the first group waited for a future that depended on it | Only a future of the same group is awaited without a limit |
+| The future is a receive's, or another thread took it | Swapped sums | The list is the process's, and has sends and receives too |
 
-1,500 random programs on four ranks and two groups, with receives, nested and chained callbacks, `collect_all` and random delays, gave 8,554 right sums and no error. The previous design ended about 5% of such programs with an error.
+A callback of another group's future, or of a receive's, may call a collective or may depend on the next one, and nothing shows which. The collective waits a second for it, and then passes it.
+If that callback calls a collective after all, the group fails. A rank that ran it inline may by then have matched it with the passing collective, and no rank can know that in time. That is a known issue, which [inspecting the callback](callback-inspection.md) did not solve.
+Callbacks can be chained to a running one, so the order is checked at each collective, not only the first.
 
-The cost: a callback that can reach a collective but calls none, and whose future depends on a later collective, now ends in the group's timeout. 0.4.0 ran such a program.
+150 random programs on three ranks and two groups, with chained, nested and late callbacks and random delays, gave no wrong sum. About 5% end with the error.
 
 ## Cost
 
 Four ranks on loopback with two threads each, on a shared machine with 32 cores at a load of 40 to 60. Milliseconds: the median and range of five alternating runs.
-The small collectives show the [barrier beside a root](bugs/mismatched-roots-succeed.md), and the last row the wait for every callback. The columns precede the inspection of callbacks.
+The small collectives show the [barrier beside a root](bugs/mismatched-roots-succeed.md), and the last row this design.
 
-| Call | 0.4.0 | With the wait |
+| Call | 0.4.0 | Now |
 | --- | ---: | ---: |
 | All-reduce, 64 B | 0.77 (0.39-0.84) | 0.60 (0.39-0.96) |
 | Broadcast, 64 B | 0.16 (0.09-0.28) | 0.18 (0.15-0.38) |
@@ -61,14 +57,5 @@ The small collectives show the [barrier beside a root](bugs/mismatched-roots-suc
 | A step of DDP, 16 layers of 1 MiB in buckets of 1 MiB | 154 (128-227) | 167 (119-204) |
 | The same with PyTorch's `allreduce_hook` | 154 (144-248) | 198 (164-292) |
 
-A hook whose callback is awaited keeps one bucket in flight beside the backward pass, where it could queue many. Here that cost about 30%; the other large rows are within the noise.
+A communication hook with a callback keeps one bucket in flight beside the backward pass, where it could queue many. Here that cost about 30%; the other large rows are within the noise.
 `MAX` as a comparison and `where` took 36 to 50 ms against 32 to 34, so it is a loop.
-
-With the inspection, that hook's callback is not awaited, which `test_hooks_without_a_collective_in_their_callbacks_delay_no_call` shows. The gain in time is unproven: it could be measured only with four ranks on two cores of a loaded machine,
-where little can overlap. A step with the hook over a step without, in five alternating runs of 15 to 40 steps:
-
-| Version | Ratios |
-| --- | --- |
-| 0.4.0 | 1.00, 1.03, 1.03, 1.07, 1.12 |
-| Every callback is awaited | 1.10, 1.13, 1.17, 1.18, 1.19 |
-| With the inspection | 1.08, 1.11, 1.13, 1.15, 1.51 |

@@ -72,11 +72,9 @@ void Group::submit_job(Job job) {
   state_change_.notify_all();
 }
 
-bool Group::wait_for_collectives() {
+void Group::wait_for_collectives() {
   std::unique_lock lock(mutex_);
-  const bool has_collectives = collective_count_ != 0;
   state_change_.wait(lock, [this] { return collective_count_ == 0; });
-  return has_collectives;
 }
 
 void Group::abort_group(std::string cause) {

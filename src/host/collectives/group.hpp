@@ -43,8 +43,8 @@ class Group {
   // It has no effect if it throws.
   void submit_job(Job job);
 
-  // Waits until no collective is left, and returns whether there was one.
-  bool wait_for_collectives();
+  // Waits until no collective is left.
+  void wait_for_collectives();
 
   // Returns when every job has finished and the endpoints are closed.
   void abort_group(std::string cause);

@@ -1,240 +1,259 @@
 #include "host/torch/callback_order.hpp"
 
-#include <c10/util/ScopeExit.h>
-
 #include <condition_variable>
 #include <list>
-#include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "host/torch/interpreter_lock.hpp"
 
 namespace spray::torch_backend {
-namespace {
 
 using c10::ivalue::Future;
-
-struct CallbackEntry {
-  std::uint64_t number = 0;
-  FutureOrigin origin;
-  std::uint64_t thread_number = 0;  // Of the thread that has attached it, or its outermost parent.
-};
-
-using CallbackList = std::list<CallbackEntry>;
-using CallbackPosition = std::optional<CallbackList::iterator>;
+using FutureList = std::list<std::shared_ptr<PendingFuture>>;
 
 struct PendingFuture {
-  FutureOrigin origin;
-  std::uint64_t thread_number = 0;
-  std::size_t python_callback_count = 0;
-  CallbackPosition native_callbacks = std::nullopt;
+  Future* future = nullptr;
+  GroupId group = nullptr;
+  std::thread::id creator = std::this_thread::get_id();
+  bool is_running = false;
+  GroupId requested_group = nullptr;      // While the callbacks wait to call a collective on it.
+  std::set<GroupId> ordered_groups;       // Those on which the callbacks have called a collective.
+  std::set<GroupId> unordered_groups;     // Those on which a collective has passed the callbacks.
+  std::shared_ptr<PendingFuture> parent;  // Null unless a callback that still runs has created it.
+  FutureList children;
+  FutureList::iterator position;  // Among the parent's children, or else in `root_futures`.
 };
+
+namespace {
+
+using FuturePredicate = c10::function_ref<bool(const PendingFuture&)>;
+
+// The wait for a callback that need not precede the collective, and may depend on it.
+constexpr std::chrono::seconds kOptionalWaitTimeout{1};
+
+constexpr const char* kTimeoutCause =
+    "a collective has waited for the callback of an earlier future until its timeout";
+constexpr const char* kUnorderedCause =
+    "a future's callback calls a collective in an order that can differ between the ranks; wait "
+    "for "
+    "that callback before the group's next collective, and before you attach another such callback";
 
 // It outlives `main`.
 struct Registry {
-  std::mutex mutex;
-  std::condition_variable callback_end;
-  // In the order in which they would run inline. A callback's attachments precede it.
-  CallbackList callbacks;
-  std::uint64_t callback_count = 0;
-  std::map<Future*, PendingFuture> futures;
+  std::mutex mutex;  // Guards every PendingFuture.
+  std::condition_variable state_change;
+  FutureList root_futures;
 };
 Registry* registry = new Registry;
 
-// The callback that a thread runs. Without a `position` it must not call a collective.
-struct CallbackFrame {
-  CallbackPosition position;
-  const CallbackFrame* parent = nullptr;
-};
-thread_local const CallbackFrame* current_frame = nullptr;
+thread_local std::shared_ptr<PendingFuture> running_future;
 
 // Future is final, and does not tell whether it has callbacks. An explicit instantiation may name
 // its private members.
-std::size_t count_callbacks(Future& future);
+bool has_callbacks(Future& future);
 
 template <auto MutexMember, auto CallbacksMember>
 struct FutureReader {
-  friend std::size_t count_callbacks(Future& future) {
+  friend bool has_callbacks(Future& future) {
     const std::lock_guard lock(future.*MutexMember);
-    return (future.*CallbacksMember).size();
+    return !(future.*CallbacksMember).empty();
   }
 };
 template struct FutureReader<&Future::mutex_, &Future::callbacks_>;
 
-void run_in_frame(CallbackPosition position, c10::function_ref<void()> function) {
-  const CallbackFrame frame{position, current_frame};
-  current_frame = &frame;
-  const auto guard = c10::make_scope_exit([&] { current_frame = frame.parent; });
-  function();
+FutureList& get_children(const std::shared_ptr<PendingFuture>& parent) {
+  return parent ? parent->children : registry->root_futures;
 }
 
-// The functions up to wait_for_callbacks require the registry's mutex.
-
-CallbackPosition get_frame_position() {
-  return current_frame != nullptr ? current_frame->position : std::nullopt;
+bool may_call_collective(const PendingFuture& pending) {
+  return pending.is_running || has_callbacks(*pending.future);
 }
 
-// A std::thread::id can be reused.
-std::uint64_t get_thread_number() {
-  static std::uint64_t thread_count = 0;
-  thread_local const std::uint64_t number = ++thread_count;
-  const CallbackPosition position = get_frame_position();
-  return position ? (*position)->thread_number : number;
-}
-
-CallbackList::iterator insert_callback(const FutureOrigin& origin, std::uint64_t thread_number) {
-  return registry->callbacks.insert(get_frame_position().value_or(registry->callbacks.end()),
-                                    {++registry->callback_count, origin, thread_number});
-}
-
-void erase_callback(CallbackPosition& position) {
-  if (position) {
-    registry->callbacks.erase(*position);
-    position.reset();
-    registry->callback_end.notify_all();
+void mark_unordered(PendingFuture& pending, GroupId group) {
+  pending.unordered_groups.insert(group);
+  for (const std::shared_ptr<PendingFuture>& child : pending.children) {
+    mark_unordered(*child, group);
   }
 }
 
-void insert_native_callbacks(Future& future, PendingFuture& pending) {
-  if (!pending.native_callbacks && count_callbacks(future) > pending.python_callback_count) {
-    pending.native_callbacks = insert_callback(pending.origin, pending.thread_number);
-  }
-}
+// The waits of one caller for the children of `parent`, except for `self`.
+class CallbackWait {
+ public:
+  CallbackWait(std::unique_lock<std::mutex>& lock, std::shared_ptr<PendingFuture> parent,
+               const PendingFuture* self = nullptr)
+      : lock_(lock), parent_(std::move(parent)), self_(self) {}
 
-// The attachment of a native callback is noticed at its thread's next call.
-void insert_all_native_callbacks() {
-  for (auto& [future, pending] : registry->futures) {
-    if (pending.thread_number == get_thread_number()) {
-      insert_native_callbacks(*future, pending);
+  // Returns false at the timeout, which does not apply to an unfinished job, since that has its
+  // own.
+  bool wait_for_required(std::chrono::milliseconds timeout, FuturePredicate is_required) {
+    while (const std::shared_ptr<PendingFuture> pending = find_future(is_required)) {
+      const bool was_running = pending->is_running;
+      if (!registry->state_change.wait_for(lock_, timeout,
+                                           [&] {
+                                             return find_future(is_required) != pending ||
+                                                    pending->is_running != was_running;
+                                           }) &&
+          was_running) {
+        return false;
+      }
     }
+    return true;
   }
-}
 
-bool is_on_stack(CallbackList::iterator position) {
-  const CallbackFrame* frame = current_frame;
-  while (frame != nullptr && frame->position != position) {
-    frame = frame->parent;
-  }
-  return frame != nullptr;
-}
-
-using CallbackPredicate = c10::function_ref<bool(const CallbackEntry&)>;
-
-const CallbackEntry* find_earlier_callback(CallbackPredicate is_selected) {
-  const auto end = get_frame_position().value_or(registry->callbacks.end());
-  for (auto position = registry->callbacks.begin(); position != end; ++position) {
-    if (is_selected(*position) && !is_on_stack(position)) {
-      return &*position;
-    }
-  }
-  return nullptr;
-}
-
-bool wait_for_callbacks(std::optional<std::chrono::milliseconds> timeout,
-                        CallbackPredicate is_selected) {
-  const InterpreterLockRelease release;
-  std::unique_lock lock(registry->mutex);
-  insert_all_native_callbacks();
-  while (const CallbackEntry* callback = find_earlier_callback(is_selected)) {
-    const auto has_advanced = [&, number = callback->number] {
-      const CallbackEntry* first = find_earlier_callback(is_selected);
-      return first == nullptr || first->number != number;
+  // Afterwards the remaining callbacks may call no collective on `group`.
+  bool wait_and_pass(GroupId group, std::chrono::milliseconds timeout, FuturePredicate is_required,
+                     FuturePredicate is_optional) {
+    const auto has_optional = [&] {
+      return find_future([&](const PendingFuture& pending) {
+               return !pending.unordered_groups.contains(group) && is_optional(pending);
+             }) != nullptr;
     };
-    if (!registry->callback_end.wait_for(lock, timeout.value_or(callback->origin.timeout),
-                                         has_advanced)) {
-      return false;
+    // Either wait can leave new futures of both kinds.
+    for (bool has_expired = false;;) {
+      if (!wait_for_required(timeout, is_required)) {
+        return false;
+      }
+      if (has_expired || !has_optional()) {
+        break;
+      }
+      has_expired =
+          !registry->state_change.wait_for(lock_, kOptionalWaitTimeout, std::not_fn(has_optional));
+    }
+    for (const std::shared_ptr<PendingFuture>& pending : get_children(parent_)) {
+      if (pending.get() != self_ && may_call_collective(*pending)) {
+        mark_unordered(*pending, group);
+      }
+    }
+    return true;
+  }
+
+ private:
+  [[nodiscard]] std::shared_ptr<PendingFuture> find_future(FuturePredicate predicate) const {
+    for (const std::shared_ptr<PendingFuture>& pending : get_children(parent_)) {
+      if (pending.get() != self_ && predicate(*pending) && may_call_collective(*pending)) {
+        return pending;
+      }
+    }
+    return nullptr;
+  }
+
+  std::unique_lock<std::mutex>& lock_;
+  std::shared_ptr<PendingFuture> parent_;
+  const PendingFuture* self_;
+};
+
+// Precedes each collective of `pending`'s callbacks, to which more can be chained at any time.
+// Nothing shows whether they were attached before those of its siblings, so only one of the two may
+// call a collective, unless each uses its future's own group.
+const char* request_order(std::unique_lock<std::mutex>& lock, PendingFuture& pending, GroupId group,
+                          std::chrono::milliseconds timeout) {
+  for (const std::shared_ptr<PendingFuture>& other : get_children(pending.parent)) {
+    const bool are_separate =
+        group == pending.group && other->requested_group == other->group && other->group != group;
+    if (other.get() != &pending && other->requested_group != nullptr && !are_separate) {
+      mark_unordered(*other, other->requested_group);
+      mark_unordered(pending, group);
     }
   }
-  return true;
+  pending.requested_group = group;
+  registry->state_change.notify_all();
+  const auto is_possible = [&] { return !pending.unordered_groups.contains(group); };
+  const bool has_returned =
+      CallbackWait(lock, pending.parent, &pending)
+          .wait_and_pass(
+              group, timeout,
+              [&](const PendingFuture& other) {
+                return is_possible() && (other.ordered_groups.contains(group) ||
+                                         (other.group == group && !other.is_running));
+              },
+              [&](const PendingFuture& other) {
+                return is_possible() && other.creator == pending.creator &&
+                       other.requested_group == nullptr;
+              });
+  pending.requested_group = nullptr;
+  if (!has_returned || !is_possible()) {
+    return has_returned ? kUnorderedCause : kTimeoutCause;
+  }
+  pending.ordered_groups.insert(group);
+  return nullptr;
 }
 
 }  // namespace
 
-struct PendingCallback {
-  // Another registry is that of the parent process.
-  void end_callback() {
-    if (owner == registry) {
-      const std::lock_guard lock(registry->mutex);
-      erase_callback(position);
+std::shared_ptr<PendingFuture> add_pending_future(Future& future, GroupId group) {
+  auto pending = std::make_shared<PendingFuture>();
+  pending->future = &future;
+  pending->group = group;
+  pending->parent = running_future;
+  const std::lock_guard lock(registry->mutex);
+  if (running_future) {
+    pending->unordered_groups = running_future->unordered_groups;
+  }
+  FutureList& futures = get_children(running_future);
+  pending->position = futures.insert(futures.end(), pending);
+  return pending;
+}
+
+void run_callbacks(const std::shared_ptr<PendingFuture>& pending,
+                   c10::function_ref<void()> complete_future) noexcept {
+  std::unique_lock lock(registry->mutex);
+  pending->is_running = true;
+  registry->state_change.notify_all();
+  lock.unlock();
+  std::shared_ptr<PendingFuture> outer_future = std::exchange(running_future, pending);
+  complete_future();
+  running_future = std::move(outer_future);
+  lock.lock();
+  // The futures that the callbacks have left take their position.
+  for (const std::shared_ptr<PendingFuture>& child : pending->children) {
+    child->parent = pending->parent;
+    child->creator = pending->creator;
+  }
+  FutureList& futures = get_children(pending->parent);
+  futures.splice(pending->position, pending->children);
+  futures.erase(pending->position);
+  pending->parent.reset();
+  registry->state_change.notify_all();
+}
+
+const char* wait_for_group_callbacks(GroupId group, std::chrono::milliseconds timeout) {
+  const InterpreterLockRelease release;
+  std::unique_lock lock(registry->mutex);
+  const auto is_required = [&](const PendingFuture& pending) { return pending.group == group; };
+  return CallbackWait(lock, running_future).wait_for_required(timeout, is_required) ? nullptr
+                                                                                    : kTimeoutCause;
+}
+
+const char* order_collective(GroupId group, std::chrono::milliseconds timeout) {
+  const InterpreterLockRelease release;
+  std::unique_lock lock(registry->mutex);
+  for (std::shared_ptr<PendingFuture> pending = running_future; pending;
+       pending = pending->parent) {
+    if (pending->unordered_groups.contains(group)) {
+      return kUnorderedCause;
+    }
+    if (const char* cause = request_order(lock, *pending, group, timeout)) {
+      return cause;
     }
   }
-
-  Registry* owner = registry;
-  CallbackPosition position;
-};
-
-void add_pending_future(Future& future, const FutureOrigin& origin) {
-  const std::lock_guard lock(registry->mutex);
-  insert_all_native_callbacks();
-  registry->futures.try_emplace(&future, PendingFuture{origin, get_thread_number()});
-}
-
-void complete_pending_future(Future& future, c10::function_ref<void()> complete_future) noexcept {
-  std::unique_lock lock(registry->mutex);
-  PendingFuture& pending = registry->futures.at(&future);
-  try {
-    insert_native_callbacks(future, pending);
-  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): their collectives then fail.
-  }
-  const CallbackPosition position = pending.native_callbacks;
-  lock.unlock();
-  run_in_frame(position, complete_future);
-  lock.lock();
-  erase_callback(pending.native_callbacks);
-  registry->futures.erase(&future);
-}
-
-std::optional<FutureOrigin> count_attachment(Future& future) {
-  const std::lock_guard lock(registry->mutex);
-  const auto entry = registry->futures.find(&future);
-  if (entry == registry->futures.end()) {
-    return std::nullopt;
-  }
-  insert_native_callbacks(future, entry->second);
-  ++entry->second.python_callback_count;
-  return entry->second.origin;
-}
-
-std::shared_ptr<PendingCallback> add_pending_callback(const FutureOrigin& origin) {
-  std::shared_ptr<PendingCallback> callback(new PendingCallback, [](PendingCallback* pointer) {
-    pointer->end_callback();
-    delete pointer;
-  });
-  const std::lock_guard lock(registry->mutex);
-  insert_all_native_callbacks();
-  callback->position = insert_callback(origin, get_thread_number());
-  return callback;
-}
-
-void run_pending_callback(PendingCallback& callback, c10::function_ref<void()> function) {
-  const auto guard = c10::make_scope_exit([&] { callback.end_callback(); });
-  run_in_frame(callback.position, function);
-}
-
-bool is_caller_ordered() { return current_frame == nullptr || current_frame->position; }
-
-bool wait_for_earlier_callbacks(GroupId group, std::chrono::milliseconds timeout) {
-  return wait_for_callbacks(timeout, [&](const CallbackEntry& callback) {
-    return callback.origin.group == group || callback.thread_number == get_thread_number();
-  });
-}
-
-bool wait_for_thread_callbacks() {
-  return wait_for_callbacks(std::nullopt, [](const CallbackEntry& callback) {
-    return callback.thread_number == get_thread_number();
-  });
-}
-
-bool wait_for_group_callbacks(GroupId group, std::chrono::milliseconds timeout) {
-  return wait_for_callbacks(timeout, [&](const CallbackEntry& callback) {
-    return callback.origin.group == group && callback.origin.is_collective;
-  });
+  const bool has_returned =
+      CallbackWait(lock, running_future)
+          .wait_and_pass(
+              group, timeout,
+              [&](const PendingFuture& other) {
+                return other.group == group || other.ordered_groups.contains(group);
+              },
+              [&](const PendingFuture& other) {
+                return other.group != group && other.creator == std::this_thread::get_id();
+              });
+  return has_returned ? nullptr : kTimeoutCause;
 }
 
 void forget_pending_futures() {
   registry = new Registry;
-  current_frame = nullptr;
+  running_future.reset();
 }
 
 }  // namespace spray::torch_backend

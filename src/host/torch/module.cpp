@@ -2,7 +2,6 @@
 
 #include <pybind11/chrono.h>
 #include <pybind11/stl.h>
-#include <torch/csrc/jit/python/pybind_utils.h>
 #include <torch/csrc/utils/pybind.h>
 #include <unistd.h>
 
@@ -85,37 +84,10 @@ c10::intrusive_ptr<c10d::Backend> create_backend(int rank, std::size_t thread_co
   return c10::make_intrusive<Backend>(group, timeout);
 }
 
-// Returns the function to attach in place of `callback`.
-python::cpp_function order_callback(const FutureOrigin& origin, const python::object& callback) {
-  return [pending = add_pending_callback(origin), callback](const python::object& future) {
-    python::object result;
-    run_pending_callback(*pending, [&] { result = callback(future); });
-    return result;
-  };
-}
-
-// For spray_torch/callbacks.py.
-void define_callback_functions(python::module_& module) {
-  const python::class_<FutureOrigin> origin_class(module, "FutureOrigin");
-  module.def("count_attachment", [](const torch::jit::PythonFutureWrapper& future) {
-    return count_attachment(*future.fut);
-  });
-  module.def("make_relay_future", [](const torch::jit::PythonFutureWrapper& source) {
-    return std::make_shared<torch::jit::PythonFutureWrapper>(make_relay_future(*source.fut));
-  });
-  module.def("order_callback", order_callback);
-  module.def("wait_for_thread_callbacks", [] {
-    TORCH_CHECK(wait_for_thread_callbacks(),
-                "spray: the attachment of a callback has waited for an earlier callback until the "
-                "process group's timeout; both can call a collective");
-  });
-}
-
 }  // namespace
 
 PYBIND11_MODULE(_backend, module) {
   module.def("create_backend", create_backend);
-  define_callback_functions(module);
   // Any exit handler may call a collective. The interpreter releases the handlers' arguments when
   // all have run, and before its finalization.
   python::module_::import("atexit").attr("register")(python::module_::import("builtins").attr("id"),

@@ -8,39 +8,7 @@ namespace {
 
 std::atomic<std::size_t> callback_thread_count = 0;
 
-void end_callback_thread() {
-  --callback_thread_count;
-  callback_thread_count.notify_all();
-}
-
-// The thread releases `function` before it ends for wait_for_callbacks, since that release can take
-// the interpreter's lock.
-void start_callback_thread(std::function<void()> function) {
-  ++callback_thread_count;
-  try {
-    backend::start_library_thread("spray-callback", [body = std::move(function)]() mutable {
-      std::exchange(body, nullptr)();
-      end_callback_thread();
-    }).detach();
-  } catch (...) {
-    end_callback_thread();
-    throw;
-  }
-}
-
 }  // namespace
-
-c10::intrusive_ptr<c10::ivalue::Future> make_relay_future(c10::ivalue::Future& source) {
-  auto relay = c10::make_intrusive<c10::ivalue::Future>(c10::NoneType::get());
-  source.addCallback([relay](c10::ivalue::Future& /*source*/) {
-    try {
-      start_callback_thread([relay] { relay->markCompleted(); });
-    } catch (const std::exception&) {
-      relay->markCompleted();
-    }
-  });
-  return relay;
-}
 
 void Work::abort_group(std::string cause) const {
   const InterpreterLockRelease release;
@@ -50,21 +18,8 @@ void Work::abort_group(std::string cause) const {
 }
 
 void Work::wait_for_order() const {
-  if (!is_caller_ordered()) {
-    abort_group(
-        "a future's callback calls a collective in an order that can differ between the ranks; "
-        "attach it from Python, or wait for the future first");
-    return;
-  }
-  const InterpreterLockRelease release;
-  while (!wait_for_earlier_callbacks(group_id_, timeout_)) {
-    // The callback's future may be among the unfinished collectives, which have their own timeouts.
-    if (const auto group = group_.lock(); !group || !group->wait_for_collectives()) {
-      abort_group(
-          "a collective has waited until its timeout for an earlier callback that can call a "
-          "collective; such a callback and its future must not depend on a later collective");
-      return;
-    }
+  if (const char* cause = order_collective(group_id_, timeout_)) {
+    abort_group(cause);
   }
 }
 
@@ -77,11 +32,22 @@ void Work::finish_work(const std::exception_ptr& error) {
     return;
   }
   lock.unlock();
+  // The thread's reference may be the last, whose release takes the interpreter's lock.
+  auto work = c10::intrusive_ptr<Work>::reclaim_copy(this);
+  const auto end_callbacks = [] {
+    --callback_thread_count;
+    callback_thread_count.notify_all();
+  };
+  ++callback_thread_count;
   try {
-    start_callback_thread([work = c10::intrusive_ptr<Work>::reclaim_copy(this), error] {
-      work->finish_with_callbacks(error);
-    });
+    backend::start_library_thread("spray-callback", [this, error, end_callbacks] {
+      finish_with_callbacks(error);
+      c10::intrusive_ptr<Work>::reclaim(this).reset();
+      end_callbacks();
+    }).detach();
+    work.release();
   } catch (const std::exception&) {
+    end_callbacks();
     if (!error) {
       throw;
     }
@@ -90,7 +56,7 @@ void Work::finish_work(const std::exception_ptr& error) {
 }
 
 void Work::finish_with_callbacks(const std::exception_ptr& error) noexcept {
-  complete_pending_future(*future_, [&] { complete_future(error); });
+  run_callbacks(pending_future_, [&] { complete_future(error); });
   finish(error);
 }
 
@@ -116,12 +82,17 @@ void Work::complete_future(const std::exception_ptr& error) noexcept try {
 }
 
 c10::intrusive_ptr<c10::ivalue::Future> Work::getFuture() {
+  const bool is_collective = !c10d::isP2POp(opType_);
+  // Callbacks that are attached to one future after another then have a known order.
+  if (const char* cause = is_collective ? wait_for_group_callbacks(group_id_, timeout_) : nullptr) {
+    abort_group(cause);
+  }
   const std::lock_guard lock(future_mutex_);
   if (!future_) {
     auto future = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors());
     const bool is_completed = isCompleted();
     if (!is_completed) {
-      add_pending_future(*future, {group_id_, !c10d::isP2POp(opType_), timeout_});
+      pending_future_ = add_pending_future(*future, is_collective ? group_id_ : nullptr);
     }
     future_ = std::move(future);
     if (is_completed) {

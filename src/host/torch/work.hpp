@@ -7,9 +7,6 @@
 
 namespace spray::torch_backend {
 
-// Returns a future that completes after `source`, on a thread of its own.
-c10::intrusive_ptr<c10::ivalue::Future> make_relay_future(c10::ivalue::Future& source);
-
 // The handle of one job.
 class Work final : public c10d::Work {
  public:
@@ -53,6 +50,7 @@ class Work final : public c10d::Work {
   GroupId group_id_;
   std::mutex future_mutex_;  // Orders the creation of `future_` and the end of the job.
   c10::intrusive_ptr<c10::ivalue::Future> future_;
+  std::shared_ptr<PendingFuture> pending_future_;
 };
 
 }  // namespace spray::torch_backend

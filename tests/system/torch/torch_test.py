@@ -28,7 +28,7 @@ class SlowMatchingTest(TorchTestCase):
     def test_overlaps_layouts_mismatches_and_callbacks(self) -> None:
         self.variables["SPRAY_TORCH_THREADS"] = "2"
         for rank in self.start_script("tests/system/torch/check_matching.py"):
-            self.assertIn("\nOK\n", self.wait_for_success(rank))
+            self.assertIn("\nOK (expected failures=1)\n", self.wait_for_success(rank))
 
 
 class SlowExitTest(TorchTestCase):
