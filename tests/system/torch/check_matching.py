@@ -273,12 +273,12 @@ class CallbackTest(unittest.TestCase):
 
     def test_callback_in_a_module_with_a_standard_name_precedes_the_next_collective(self) -> None:
         module: Any = types.ModuleType("chunk")
-        module.compute_sum = lambda: self.start_sum(100).wait()
+        module.start_sum = self.start_sum
         time.sleep(0.1 if RANK == 0 else 0)
         future = self.start_sum(1)
         if RANK == 0:
             future.wait()
-        result = future.then(lambda _: module.compute_sum())
+        result = future.then(lambda _: module.start_sum(100).wait())
         last = self.start_sum(1000)
         self.assertEqual([result.wait()[0].item(), last.wait()[0].item()], [400, 4000])
 
