@@ -75,13 +75,13 @@ ResultChunk LeafRecorder::end_step(Picoseconds next_start_time) {
   incasts_.end_step(chunk_.totals);
 
   LeafRows rows{context_.leaf,
-                sampled_writes_.size(),
-                format_write_rows(sampled_writes_),
+                sampled_writes_.get_row_count(),
+                sampled_writes_.format_rows(),
                 {},
                 chains_.end_step(),
                 {}};
   rows.ranks = std::exchange(ranks_, {});
-  sampled_writes_ = std::vector<WriteRecord>();
+  sampled_writes_ = WriteRowBuffer();
   for (std::uint32_t nic_index = 0; nic_index < progress_.size(); ++nic_index) {
     const NicProgress progress = std::exchange(progress_[nic_index], {});
     failover_.close_slot(nic_index, progress.placed_size);
@@ -127,11 +127,11 @@ void LeafRecorder::record_write(const WriteRecord& record) {
   }
   chains_.record_write(record);
   if (sampler_.is_sampled(record)) {
-    if (sampled_writes_.empty()) {
-      sampled_writes_.reserve(sampler_.estimate_max_count(
+    if (sampled_writes_.get_row_count() == 0) {
+      sampled_writes_.reserve_rows(sampler_.estimate_max_count(
           context_.plan->compute_incoming_load(context_.get_nics()).write_count));
     }
-    sampled_writes_.push_back(record);
+    sampled_writes_.add_row(record);
   }
   if (record.completion_time != kNever && record.post_time != kNever) {
     const SlowWrite write{.record = record, .step_start = chunk_.start_time, .losses = {}};

@@ -180,7 +180,7 @@ class LeafRecorder {
   ResultChunk chunk_;
   std::vector<NicProgress> progress_;
   std::vector<EndpointTotals> endpoints_;
-  std::vector<WriteRecord> sampled_writes_;
+  WriteRowBuffer sampled_writes_;
   std::vector<RankRecord> ranks_;  // Empty between rounds.
   FirstPostTable first_posts_;
   ChainRecorder chains_;

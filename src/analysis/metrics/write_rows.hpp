@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -42,7 +43,25 @@ std::string_view get_outcome_name(WriteOutcome outcome);
 // A run's digest is the sum of this over its writes, modulo 2^64.
 std::uint64_t hash_write(const WriteRecord& record);
 
-// Formats `records`, which are of one step, ordered by destination, source, connection and message.
-std::string format_write_rows(const std::vector<WriteRecord>& records);
+// The sampled writes of one leaf and step, as varints: about 40 bytes each instead of a
+// WriteRecord's 96. They accumulate when the engine's buffers are largest.
+class WriteRowBuffer {
+ public:
+  void reserve_rows(std::size_t row_count);
+  void add_row(const WriteRecord& record);
+
+  [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
+  // Ordered by destination, source, connection and message.
+  [[nodiscard]] std::string format_rows() const;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(row_count_, bytes_);
+  }
+
+ private:
+  std::uint64_t row_count_ = 0;
+  std::vector<std::byte> bytes_;  // For each row: its size in one byte, then its varints.
+};
 
 }  // namespace spray::metrics

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
-#include "cluster/exchange/varint.hpp"
+#include "base/varint.hpp"
 
 namespace spray::cluster {
 namespace {

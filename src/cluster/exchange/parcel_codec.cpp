@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/prefetch.hpp"
-#include "cluster/exchange/varint.hpp"
+#include "base/varint.hpp"
 
 namespace spray::cluster {
 namespace {

@@ -18,7 +18,7 @@ namespace spray::engine {
 namespace {
 
 constexpr std::uint32_t kNotOwned = std::numeric_limits<std::uint32_t>::max();
-constexpr std::uint32_t kLeafStateVersion = 9;
+constexpr std::uint32_t kLeafStateVersion = 10;
 
 // A round that is expected to take less than this is not worth waking other threads for.
 constexpr std::chrono::microseconds kMinParallelDuration{20};
@@ -378,6 +378,7 @@ RoundStatus Partition::run_round(const RoundCommand& command,
     self.window.emplace(*self.model, command.time);
   } else if (command.kind == RoundKind::kEndStep) {
     self.results.resize(self.slots.size());
+    self.spare_workspaces.clear();
   }
   // Suspension would delay the batches that `handle_outbound` sends to other processes.
   const bool is_parallel =

@@ -1,6 +1,7 @@
 #include "sim/engine/simulation.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <numeric>
 #include <utility>
@@ -44,6 +45,10 @@ RunOutcome run_simulation(const Model& model, const RunOptions& options) {
     if (const auto now = std::chrono::steady_clock::now(); now >= memory_check_time) {
       memory_check_time =
           now + check_memory_reserve(get_available_memory_size(/*counts_swap=*/true));
+    }
+    if (command.kind == RoundKind::kEndStep && command.step + 1 == model.scenario.job.step_count) {
+      // The step's rows are too large for the gaps that the growth of the buffers has left.
+      malloc_trim(0);
     }
     const RoundStatus status = run_timed_round(partition, command);
     controller.handle_status(status);

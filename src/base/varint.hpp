@@ -1,15 +1,17 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <vector>
 
-#include "net/channel/serialization.hpp"
+#include "base/error.hpp"
 
 // LEB128: seven bits in each byte, lowest first, and bit 7 set if another byte follows.
-namespace spray::cluster {
+namespace spray {
 
 inline constexpr std::size_t kMaxVarintSize = 10;
 
-inline void append_varint(std::uint64_t value, Bytes& output) {
+inline void append_varint(std::uint64_t value, std::vector<std::byte>& output) {
   for (; value >= 0x80; value >>= 7) {
     output.push_back(static_cast<std::byte>(value | 0x80));
   }
@@ -30,4 +32,4 @@ std::uint64_t read_varint(Iterator& position, const Iterator& end) {
   }
 }
 
-}  // namespace spray::cluster
+}  // namespace spray
