@@ -35,6 +35,19 @@ void store_elements(std::span<Batch> batches, std::span<Element> Batch::*element
   }
 }
 
+// Discards the contents of `buffer`, a part of `outbox`. The bursts of stripes and of messages at a
+// step's end come in different windows, so a leaf frees what one no longer needs for the other.
+template <typename Element>
+void resize_output(fabric::Buffer<Element>& buffer, std::size_t count, const Outbox& outbox) {
+  constexpr std::size_t kMaxSurplusSize = std::size_t{128} << 10;
+  const auto capacity = static_cast<std::size_t>(buffer.get_limit() - buffer.begin());
+  if (count > capacity ||
+      (!outbox.is_transient && capacity > count + count / 3 + kMaxSurplusSize / sizeof(Element))) {
+    buffer.release_storage();
+  }
+  buffer.resize(count);
+}
+
 }  // namespace
 
 void Outbox::store_batches(std::span<Batch> batches) {
@@ -109,7 +122,7 @@ std::span<const Batch> BatchBuilder::build_batches(fabric::LeafLinks& links,
   allocate_output(outbox, allocate);
   outbox.attachments.resize(attached_packets_.size());
   outbox.loss_notices.resize(links.losses.size());
-  outbox.messages.resize(messages.size());
+  resize_output(outbox.messages, messages.size(), outbox);
   lay_out_batches(links.leaf, outbox);
 
   copy_stripes(links.stripes, outbox);
@@ -156,8 +169,8 @@ void BatchBuilder::allocate_output(Outbox& outbox, const OutboxAllocator& alloca
     output_packets_ = {reinterpret_cast<Packet*>(memory + stripes_size), packet_count};
     return;
   }
-  outbox.stripes.resize(stripe_count);
-  outbox.packets.resize(packet_count);
+  resize_output(outbox.stripes, stripe_count, outbox);
+  resize_output(outbox.packets, packet_count, outbox);
   output_stripes_ = outbox.stripes;
   output_packets_ = outbox.packets;
 }
