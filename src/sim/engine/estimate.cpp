@@ -71,7 +71,7 @@ constexpr double kThreadedAnalysisBytesPerLoggedByte = 5.0;  // Each thread has 
 constexpr double kLogGrowthPerLossRate = 8.0;  // Each retransmission is a stripe of its own.
 constexpr double kThreadBytesPerPacket = 2.5 * kMemberSize;
 constexpr double kBytesPerRow = 200.0;          // Of writes.csv: the record, then its text.
-constexpr double kBytesPerWatchedBin = 60.0;    // Of throughput.csv, held for a step.
+constexpr double kBytesPerWatchedBin = 48.0;    // Of throughput.csv, held for a step.
 constexpr double kBytesPerIncastWrite = 450.0;  // Its record, and the copies that judge it.
 // The records for P3 after a fault. Those for the pace include the replay at the step's end.
 constexpr double kRecoveryBytesPerPacket = 0.06;
