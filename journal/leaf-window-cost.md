@@ -54,6 +54,21 @@ A wrong prediction needs an undo of the endpoint, the placement check and the le
 A variant that ignores the problem, and delays such packets, bounds the gain: 3.6 and 3.5 points with 4,096 hosts. The downlinks' second run is 2.4 more, of which a single run would keep a part.
 Holding reports for half a window would make them predictable, but changes the protocol for the simulator's sake. Workers that pipeline half windows would gain nothing.
 
+## Peak memory
+
+With the other changes of the engine, the peak was 3% above that of 0.4.0. Each figure is one run of the main job with shorter writes, in MiB, and each row includes those above it.
+The full size was not measured.
+
+| Change | 1,024 hosts, 8 threads, all rows | 512 hosts, 7.5% of the rows, as at full size |
+| --- | --: | --: |
+| 0.4.0 | 2,610 | 1,058 with writes of 96 KiB, 970 with 192 KiB |
+| Before | 2,684 | |
+| Sampled writes wait as varints; spare workspaces are freed, and `malloc_trim` runs, before the last step's rows | 2,551 | 1,058 with 96 KiB |
+| An outbox frees its surplus after a burst | 2,555; 2,612 without `malloc_trim` | 951 with 192 KiB |
+
+Trimming the heap seven more times while the writes complete gave 1,051 instead of 1,058, and was dropped. The heap's gaps are only about 4% of the peak.
+The rest of that burst is in use: sent stripes, headers and outboxes, for the writes' last short stripes.
+
 ## What stands in the way
 
 A trace of every load, store and prefetch counted the lines that none of the last 64 NIC runs had touched. A run of one NIC, with six stripes each way, has 380 of them with its share of the fabric.
