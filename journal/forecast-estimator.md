@@ -113,6 +113,24 @@ The month at full size took 1,040 s on 32 machines of 8 cores, in two rounds of 
 The measured steps with faults varied by about 4 us, against a prior of about 100 us, so the interval is mostly that prior, and the second round only outweighed it.
 A prior that falls with the number of NICs would halve the time. There is no full run of that size to check one against.
 
+## Replaying more history
+
+Tried on the 18 jobs without restarts that `restart_accuracy.py` finished of the seeds from 2001, and dropped. The warm-up also replayed earlier outages, and a lossy fault with the probability of its whole duration.
+
+| Warm-up | Median error | Mean error | Covered of 18 |
+| --- | --- | --- | --- |
+| As it is | 11.7% | 22.7% | 16 |
+| With both replays | 10.5% | 24.0% | 16 |
+
+I had expected the memory of losses to cause the misses. The full runs show other causes, which no short warm-up reaches:
+
+- Seed 2018 is 58% high. A dead link costs each step 4 us until step 514, shortly after overlapping outages, and almost nothing in the next outages. Every sample has the first state.
+- Seed 2020 is 96% high. Whether the first step after a silent failure meets the dead spine differs between a sample and the same step of the full run, in both directions.
+- In `KnownIssueForecastTest`, 11 steps lose a packet and 68 us each, which is three quarters of the loss. The samples had four such steps, three of them in a warm-up.
+  The replay of the lossy fault alone moved the estimate from 164 to 468 us, for 1,031, and the interval still missed.
+
+Not tried: the expected count of lost packets as a control variate for that last kind, and samples that start from the state of one long run.
+
 ## Known gaps
 
 - A NIC that fails between a step's ideal end and its real end stalls that step, and the timeline misses it: 8% of one scenario's loss.

@@ -14,6 +14,8 @@
   | Also hosts that are silent throughout those, which have few losses if their senders stopped too | 12 | 89% | 3, each an incast's receiver |
   | The same, unless one host has nine tenths of the losses: chosen | 12 | 89% | 1 |
 
+  The first version took idle hosts behind a dead leaf for stopped ones, which an existing test showed. A stop now needs losses in all the host's planes.
+
 - **Rates on new seeds**, before; after. 100 runs with stopped hosts: 230 of 705; 31 of 1,059 confirmed rows are healthy, and 38%; 84% of the hosts are confirmed. 100 runs with an outage in every plane: 0; 0 of 512.
   `survey_suspects.py --first-seed 73000001 --seeds 450`: 0; 0 of 884, with the same faults confirmed and listed.
 - **Still wrong.** Healthy rows remain in some of those runs. In the two that I examined, nearly all hosts stopped for a few round trips, or they had only sent, to an incast's receiver.

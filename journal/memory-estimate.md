@@ -1,0 +1,44 @@
+# The memory estimate
+
+## Problem
+
+Runs are admitted by the estimate. It was 0.9 to 1.5 times the peak in 104 of 230 drawn all-to-alls (0.09 to over 2.7), and in 41 of 89 jobs with any pattern, hardware and fault.
+It gave every NIC its line rate at once, and real payloads a fixed share of parity. Heap profiles of nine jobs showed what it lacked:
+
+| Part | What the profile showed |
+| --- | --- |
+| Parity rows and their accumulators, with real payloads | Up to 87% of the heap, and nothing for writes below a full stripe until a loss is confirmed |
+| The leaves' tables and outboxes | They hold only the packets of the NICs that send at once, so jitter shrinks them |
+| The packet logs | 11 to 14 MiB beside the engine. The estimate had them only in place of it |
+| Queued writes | A block's `window` bounds them |
+
+## Options
+
+`flight_load` derives from the plan the share of NICs that send at once, their packets in a round trip, and their parity rows. Each term is a multiple of the sizes of the engine's types.
+The multiples are a least-squares fit of the ratio's logarithm, with twice the weight for underestimates, to those 319 jobs, the cases of `EstimateTest` and the main job.
+
+| Option | Result |
+| --- | --- |
+| Jitter alone | [An earlier attempt](bugs/dead-plane-memory-refusal.md) lost by underestimates: the excess had stood in for the missing terms |
+| A fit to the all-to-alls alone | 111 of 127, with 332 bytes for each connection, which would add 21 GiB to the main job |
+| Rows limited by the packets of a NIC's tail | 194 of 230, but down to 0.13 at an MTU of 65536 |
+| Rows for the writes that end within some round trips of the last | 197 of 230, from 0.67. Chosen, with three lengths of that time |
+| 4 bytes for each logged byte, on any thread count | The best fit, but 1.7 times the peak of a small run on one thread. The factor is now 1.5 there and 5 with threads |
+| Parity of addresses in place of bytes, which would remove the term | Not built: real payloads would no longer test the code's arithmetic |
+
+## Results
+
+| Jobs | Within 0.9 to 1.5 | Below | Range |
+| --- | ---: | ---: | --- |
+| The 319 of the fit, before the last two changes | 265 | 22 | 0.67 to 3.3 |
+| 120 new ones, after the engine's tables had changed. They led to the terms for entropy labels' queues and for threads | 71 | Not counted | 0.62 to 6.7 |
+| 80 all-to-alls from seed 3001, final | 66 | 7 | 0.56 to 2.3 |
+| 40 other jobs from seed 1003001, final | 26 | 5 | 0.66 to 2.1 |
+
+Of the final runs above 500 MiB, 35 of 47 are within the range. The main job with 512 hosts has 1.6 GiB for a peak of 1.4. At full size the estimate rose from 32.6 to 35.7 GiB; 0.4.0's peak was 34.4.
+
+## What stands in the way
+
+- Which writes get parity depends on the order in which they end. Two jobs with 63 peers and writes of 16 and 29 packets held almost none and about 6 rows a NIC; with jitter or a dead plane, similar ones held over 15.
+- The term for a fault's queues is needed by the main job, but a fit to the 120 jobs would drop it. It ignores whether the fault meets traffic, so short steps beside a later fault are up to twice too high.
+- The multiples are still fitted, so a new table in the engine needs a new survey.
