@@ -91,6 +91,15 @@ bool EpochDriver::start_epoch(Clock::time_point now) {
   if (plan->checkpoint.sequence != directory_.get_record().checkpoint.sequence) {
     log_event("the workers do not hold every image of the last checkpoint");
   }
+  // A less even assignment pays only if the catch-up then needs no barrier.
+  if (plan_.mirrors_logs && plan->checkpoint.sequence == plan_.checkpoint.sequence) {
+    if (std::optional<Plan> pinned_plan = planner_.propose_plan_without({}, plan_, now)) {
+      keep_leaves(*pinned_plan);
+      if (!pinned_plan->log_sources.empty()) {
+        plan = std::move(pinned_plan);
+      }
+    }
+  }
   adopt_plan(std::move(*plan), now);
   return true;
 }

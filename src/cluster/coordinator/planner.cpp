@@ -209,7 +209,8 @@ bool Planner::can_continue_without(std::span<const std::uint64_t> worker_ids, co
 
 std::optional<Plan> Planner::propose_plan_without(std::span<const std::uint64_t> worker_ids,
                                                   const Plan& plan, Clock::time_point now) const {
-  return propose_plan_for(list_healthy_workers(now, worker_ids), plan.checkpoint, plan, now);
+  return propose_plan_for(list_healthy_workers(now, worker_ids), plan.checkpoint, plan, now,
+                          /*pins_survivors=*/plan.mirrors_logs);
 }
 
 bool Planner::can_log_leaves(const Plan& plan) const {
@@ -269,8 +270,8 @@ Planner::Workers Planner::list_linked_workers(Clock::time_point now) const {
 }
 
 std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Checkpoint& checkpoint,
-                                              const Plan& previous_plan,
-                                              Clock::time_point now) const {
+                                              const Plan& previous_plan, Clock::time_point now,
+                                              bool pins_survivors) const {
   if (workers.empty()) {
     return std::nullopt;
   }
@@ -295,7 +296,7 @@ std::optional<Plan> Planner::propose_plan_for(const Workers& workers, const Chec
   // No log has a lost owner's batches for the survivors' leaves, so moving one of those would put
   // the whole catch-up at the barrier. A leaf's logged input is larger than its image, so the lost
   // leaves do not gather at their images' holder either.
-  if (previous_plan.mirrors_logs &&
+  if (pins_survivors &&
       std::ranges::count(std::span(previous_order).first(previous_plan.routing.owner_count),
                          kNoIndex) == 1) {
     std::vector<LeafDemand> pinned_leaves = demand_.leaves;

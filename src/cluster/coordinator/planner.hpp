@@ -76,7 +76,8 @@ class Planner {
   [[nodiscard]] bool can_continue_without(std::span<const std::uint64_t> worker_ids,
                                           const Plan& plan, Clock::time_point now) const;
 
-  // The plan that would follow `plan` if those workers were lost.
+  // The plan that would follow `plan` if those workers were lost too. If one owner with a mirror is
+  // then missing, only its leaves move, as their replay without the barrier requires.
   [[nodiscard]] std::optional<Plan> propose_plan_without(std::span<const std::uint64_t> worker_ids,
                                                          const Plan& plan,
                                                          Clock::time_point now) const;
@@ -117,7 +118,8 @@ class Planner {
   [[nodiscard]] std::optional<Plan> propose_plan_for(const Workers& workers,
                                                      const Checkpoint& checkpoint,
                                                      const Plan& previous_plan,
-                                                     Clock::time_point now) const;
+                                                     Clock::time_point now,
+                                                     bool pins_survivors = false) const;
   [[nodiscard]] Workers list_healthy_workers(
       Clock::time_point now, std::span<const std::uint64_t> excluded_ids = {}) const;
   // Workers without a failed link between any two, chosen by their memory.
