@@ -37,6 +37,25 @@ std::vector<LoggedParcel> collect_restored_parcels(const Plan& plan, const LeafL
   return parcels;
 }
 
+// Returns the first round in which `parcels` exceed one source's share of a new owner's buffer, or
+// LeafLog::kNoRound. The owner holds every source's input at once, and twice while it decodes it.
+std::uint64_t find_first_excess_round(const Plan& plan, std::vector<LoggedParcel>& parcels) {
+  std::ranges::stable_sort(parcels, {}, &LoggedParcel::round);
+  std::vector<std::uint64_t> free_sizes;  // By rank.
+  free_sizes.reserve(plan.routing.owner_count);
+  for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
+    free_sizes.push_back(plan.get_owner(rank).buffer_size / (2 * plan.log_sources.size()));
+  }
+  for (const LoggedParcel& parcel : parcels) {
+    std::uint64_t& free_size = free_sizes.at(plan.leaf_owners.at(parcel.leaf));
+    if (parcel.contents.size() > free_size) {
+      return parcel.round;
+    }
+    free_size -= parcel.contents.size();
+  }
+  return LeafLog::kNoRound;
+}
+
 }  // namespace
 
 void LogService::serve_request(const ChannelPointer& channel, ExtendMirror request) {
@@ -160,6 +179,8 @@ void LogService::send_inputs(const Plan& plan, std::uint32_t member, const Owner
     if (sends_mirror) {
       std::ranges::move(mirror.parcels, std::back_inserter(parcels));
     }
+    std::erase_if(parcels, [=](const LoggedParcel& parcel) { return parcel.round < first_round; });
+    header.end_round = std::min(header.end_round, find_first_excess_round(plan, parcels));
   }
 
   std::map<std::uint32_t, ReplayInput> rank_inputs;
@@ -169,7 +190,7 @@ void LogService::send_inputs(const Plan& plan, std::uint32_t member, const Owner
     }
   }
   for (LoggedParcel& parcel : parcels) {
-    if (parcel.round >= first_round && parcel.round < header.end_round) {
+    if (parcel.round < header.end_round) {
       SPRAY_CHECK(parcel.leaf < plan.leaf_owners.size() && !plan.keeps_leaf(parcel.leaf));
       rank_inputs.at(plan.leaf_owners[parcel.leaf]).parcels.push_back(std::move(parcel));
     }

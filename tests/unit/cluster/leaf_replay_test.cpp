@@ -70,8 +70,10 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
   EpochResult run_epoch(const std::vector<std::uint32_t>& leaf_owners,
                         const std::vector<std::uint32_t>& log_sources, std::uint64_t stop_index) {
     update_plan(leaf_owners, log_sources);
+    Plan input_plan = plan;
+    input_plan.replicas[0].buffer_size = input_buffer_size;
     for (std::uint32_t member = 0; member < peers.size(); ++member) {
-      peers[member].logs.start_epoch(plan, member, peers[member].state.get(), 2);
+      peers[member].logs.start_epoch(input_plan, member, peers[member].state.get(), 2);
     }
     contexts = std::deque<OwnerContext>(plan.routing.owner_count);
     result = {{}, std::vector<std::uint64_t>(contexts.size())};
@@ -202,6 +204,7 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
   std::array<LogPeer, 4> peers;
   Plan plan;
   std::map<std::uint32_t, std::string> expected_rows;
+  std::uint64_t input_buffer_size = UINT64_MAX;  // Of rank 0, for its ReplayInputs only.
 
   // These belong to the running epoch.
   std::deque<OwnerContext> contexts;
@@ -216,6 +219,15 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
 TEST_P(LeafReplayTest, AMirrorCompletesTheInputOfALostOwnersLeaves) {
   plan.mirror_source = 0;
   expect_undisturbed_rows(run_epoch({0, 0, 1, 1, 2, 2, 0, 1}, {0, 1, 2}, kNoStop), kStopRound - 1);
+}
+
+TEST_P(LeafReplayTest, TheRoundsWhoseInputExceedsAnOwnersBufferRunAtTheBarrier) {
+  plan.mirror_source = 0;
+  input_buffer_size = 600;
+  const EpochResult epoch = run_epoch({0, 0, 1, 1, 2, 2, 0, 1}, {0, 1, 2}, kNoStop);
+  EXPECT_GT(epoch.skipped_round_counts[0], 0);
+  EXPECT_LT(epoch.skipped_round_counts[0], kStopRound - 1);
+  expect_undisturbed_rows(epoch, epoch.skipped_round_counts[0]);
 }
 
 TEST_P(LeafReplayTest, WithoutTheMirrorAllRoundsRunAtTheBarrier) {
