@@ -15,6 +15,10 @@ namespace {
 // leaves. So does the one before it, whose merged status checks the restored leaves' state.
 constexpr std::uint64_t kBarrierRoundCount = 2;
 
+// The receiver's network thread sends no heartbeat while it decodes a ReplayInput. Only a cluster
+// of few owners has larger inputs, and its barrier is short.
+constexpr std::uint64_t kMaxInputSize = std::uint64_t{128} << 20;
+
 // Returns the parcels of [first_round, end_round) for the leaves that `plan` does not keep.
 std::vector<LoggedParcel> collect_restored_parcels(const Plan& plan, const LeafLog& log,
                                                    std::uint64_t first_round,
@@ -44,7 +48,8 @@ std::uint64_t find_first_excess_round(const Plan& plan, std::vector<LoggedParcel
   std::vector<std::uint64_t> free_sizes;  // By rank.
   free_sizes.reserve(plan.routing.owner_count);
   for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
-    free_sizes.push_back(plan.get_owner(rank).buffer_size / (2 * plan.log_sources.size()));
+    free_sizes.push_back(
+        std::min(kMaxInputSize, plan.get_owner(rank).buffer_size / (2 * plan.log_sources.size())));
   }
   for (const LoggedParcel& parcel : parcels) {
     std::uint64_t& free_size = free_sizes.at(plan.leaf_owners.at(parcel.leaf));
