@@ -20,4 +20,4 @@ One refusal counts only together with a TCP reset from the peer's [liveness port
 
 ## Cost
 
-An endpoint beyond loopback has a listening TCP socket for each address. Behind a firewall that filters it, many ranks notice a killed host as late as in 0.4.0. The driver can wait 2 ms once in a silence that has a refusal.
+An endpoint beyond loopback has a listening TCP socket for each address. Behind a firewall that filters it, many ranks notice a killed host as late as in 0.4.0. The driver can wait 2 ms for each probe.

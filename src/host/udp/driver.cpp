@@ -529,6 +529,7 @@ bool Driver::send_batch(bool holds_acks) {
   const Picoseconds now = clock_.get_time();
   collect_completions();
   silence_monitor_.release_ended_senders(wall_time_);
+  port_checker_.close_expired_probes(wall_time_);
   hold_end_time_ = WallTime::max();
   if (!is_closing_) {
     posts_.submit_writes(now, wall_time_);

@@ -57,7 +57,8 @@ class Driver {
   // make_progress is due at this time, or earlier if one of get_poll_descriptors() is readable.
   [[nodiscard]] WallTime get_next_deadline() const {
     return std::min({clock_.convert_to_wall_time(get_protocol_deadline()),
-                     drains_.get_next_change_time(), silence_monitor_.get_release_time()});
+                     drains_.get_next_change_time(), silence_monitor_.get_release_time(),
+                     port_checker_.get_probe_expiry_time()});
   }
   [[nodiscard]] std::span<const pollfd> get_poll_descriptors() const {
     return receiver_.get_poll_descriptors();

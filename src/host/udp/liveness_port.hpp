@@ -22,6 +22,9 @@ class LivenessProbe {
   // Whether a reset has refused the connection. An ICMP error is that of a firewall.
   [[nodiscard]] bool is_port_closed();
 
+  // Whether the connection is still unanswered, and holds a file descriptor.
+  [[nodiscard]] bool is_pending() const { return socket_.has_value(); }
+
  private:
   void read_result(int timeout_ms);
 

@@ -9,6 +9,12 @@
 #include "transport/bits.hpp"
 
 namespace spray::udp {
+namespace {
+
+// It includes the kernel's first retransmission of the SYN, after 1 s.
+constexpr std::chrono::seconds kProbeTimeout{2};
+
+}  // namespace
 
 PortState PortChecker::check_ports(NicId id) {
   Peer& peer = peers_.get_peer(id);
@@ -21,7 +27,7 @@ PortState PortChecker::check_ports(NicId id) {
   const bool has_one_plane = is_rate_limited(peer) && (peer.reached_plane || !has_answered);
   const std::uint32_t plane = peer.reached_plane.value_or(0) % peer.known_plane_count;
   if ((!has_one_plane || check_planes(peer, PlaneMask{1} << plane)) &&
-      ((has_one_plane && is_liveness_port_closed(peer, plane)) ||
+      ((has_one_plane && is_liveness_port_closed(id, plane)) ||
        check_planes(peer, (PlaneMask{1} << peer.known_plane_count) - 1))) {
     return PortState::kClosed;
   }
@@ -41,7 +47,8 @@ bool PortChecker::check_planes(Peer& peer, PlaneMask planes) {
   return (planes & ~checks.refused_planes) == 0;
 }
 
-bool PortChecker::is_liveness_port_closed(Peer& peer, std::uint32_t plane) const try {
+bool PortChecker::is_liveness_port_closed(NicId id, std::uint32_t plane) try {
+  Peer& peer = peers_.get_peer(id);
   const EndpointAddress& local_address = sockets_.get_address();
   if (peer.known_plane_count != local_address.plane_count) {
     return false;
@@ -53,11 +60,22 @@ bool PortChecker::is_liveness_port_closed(Peer& peer, std::uint32_t plane) const
            peer.plane_addresses[plane].get_ip_address()) {
       --last_plane;
     }
+    probe_expiries_.push_back({id, std::chrono::steady_clock::now() + kProbeTimeout});
     probe.emplace(local_address.ip_addresses[plane], peer.plane_addresses[last_plane]);
   }
   return probe->is_port_closed();
 } catch (const std::system_error&) {
   return false;
+}
+
+void PortChecker::close_expired_probes(WallTime wall_time) {
+  for (; get_probe_expiry_time() <= wall_time; probe_expiries_.pop_front()) {
+    std::optional<LivenessProbe>& probe =
+        peers_.get_peer(probe_expiries_.front().id).port_checks.liveness_probe;
+    if (probe && !probe->is_port_closed() && probe->is_pending()) {
+      probe.reset();
+    }
+  }
 }
 
 std::optional<PortChecker::HostRefusal> PortChecker::find_host_refusal(const Peer& peer) const {

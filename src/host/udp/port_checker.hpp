@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 
 #include "host/udp/batch_receiver.hpp"
@@ -50,10 +51,22 @@ class PortChecker {
   // Answers `datagram` if it is a check for another endpoint.
   void refuse_check(const ReceivedDatagram& datagram) const;
 
+  // Closes the liveness probes that have had no answer in time: their peers may never be checked
+  // again. A later check starts another. Call at get_probe_expiry_time().
+  void close_expired_probes(WallTime wall_time);
+  [[nodiscard]] WallTime get_probe_expiry_time() const {
+    return probe_expiries_.empty() ? WallTime::max() : probe_expiries_.front().time;
+  }
+
  private:
+  struct ProbeExpiry {
+    NicId id;
+    WallTime time;
+  };
+
   // Returns whether all of `planes` have refused.
   bool check_planes(Peer& peer, PlaneMask planes);
-  bool is_liveness_port_closed(Peer& peer, std::uint32_t plane) const;
+  bool is_liveness_port_closed(NicId id, std::uint32_t plane);
   void send_check(const Peer& peer, std::uint32_t plane);
   void receive_refusals();
   // `flags` is MSG_ERRQUEUE or 0. Returns false if that queue of `socket` is empty.
@@ -62,6 +75,7 @@ class PortChecker {
   const PlaneSockets& sockets_;
   PeerTable& peers_;
   std::map<IpAddress, HostRefusal> host_refusals_;
+  std::deque<ProbeExpiry> probe_expiries_;  // Sorted by time.
   // Opened on demand, for the first plane of each local address.
   std::array<std::optional<FileDescriptor>, backend::kMaxUdpPlaneCount> check_sockets_;
 };

@@ -166,18 +166,27 @@ class ReceiverKillTest(NamespaceTestCase):
 
 
 class RejectedPortTestCase(NamespaceTestCase):
-    def check_paused_peer(self, *rules: str) -> None:
-        """Plane 0 has carried all data. A firewall rejects its port, and adds `rules`, during a pause."""
+    def pause_peer(
+        self, *rules: str, timeout_ms: int
+    ) -> tuple[subprocess.Popen[str], subprocess.Popen[str]]:
+        """Plane 0 has carried all data. A firewall rejects its port, and adds `rules`, during a pause.
+
+        Returns the client and the stopped server.
+        """
         self.server.run_tool("sysctl net.ipv4.icmp_ratelimit=0")
         self.server.add_filter_rule("udp dport 7501-7507 drop")
         server_process = self.start_perf_server()
         options = ("--size=4KiB", "--depth=1", "--duration=1000s")
-        client_process = self.start_perf_client(*options, timeout_ms=15_000)
+        client_process = self.start_perf_client(*options, timeout_ms=timeout_ms)
         self.wait_until(lambda: self.get_received_packet_count(0) > 500)
         server_process.send_signal(signal.SIGSTOP)
         self.server.run_tool("nft flush table ip faults")
-        for rule in "udp dport 7500 reject", *rules:
+        for rule in *rules, "udp dport 7500 reject":
             self.server.add_filter_rule(rule)
+        return client_process, server_process
+
+    def check_paused_peer(self, *rules: str) -> None:
+        client_process, _ = self.pause_peer(*rules, timeout_ms=15_000)
         time.sleep(6)  # A fifth of the timeout, and more.
 
         self.assertIsNone(client_process.poll())
@@ -189,6 +198,21 @@ class SlowRejectedPortTest(RejectedPortTestCase):
 
     def test_nor_does_a_rejected_liveness_port(self) -> None:
         self.check_paused_peer("tcp dport 7500-7507 reject")
+
+    def test_an_unanswered_liveness_probe_is_closed(self) -> None:
+        self.client.run_tool("sysctl net.ipv4.tcp_syn_retries=20")  # The kernel does not end it.
+        client_process, server_process = self.pause_peer(
+            "tcp dport 7500-7507 drop", timeout_ms=900_000
+        )
+        list_probes = "ss --tcp --no-header state syn-sent"
+        self.wait_until(lambda: self.client.run_tool(list_probes) != "")
+
+        # No further silence follows, in which a check would replace the probe.
+        self.server.run_tool("nft insert rule ip faults input udp dport 7500 accept")
+        server_process.send_signal(signal.SIGCONT)
+
+        self.wait_until(lambda: self.client.run_tool(list_probes) == "")
+        self.assertIsNone(client_process.poll())
 
 
 class SlowKnownIssueRejectedPortTest(RejectedPortTestCase):
