@@ -98,13 +98,18 @@ bool RecordSurvey::has_ended(const RecordKey& key) const {
 }
 
 bool RecordSurvey::is_concurrent(const Run& run) const {
-  const auto is_unfinished = [&](const RecordKey& key) {
+  // A neighbor that lists the run as unresolved was stored after the worker's --join had changed.
+  const auto lists_as_unresolved = [&](const auto& entry) {
+    return std::ranges::count(entry.second.unresolved_keys, run.get_newest().key) != 0;
+  };
+  const auto is_concurrent_neighbor = [&](const RecordKey& key) {
     const Run& neighbor = runs_.at(key);
     return neighbor.is_match() && !has_ended(key) && !is_superseded(neighbor) &&
-           std::ranges::count(run.get_newest().superseded_keys, key) == 0;
+           std::ranges::count(run.get_newest().superseded_keys, key) == 0 &&
+           std::ranges::none_of(neighbor.records, lists_as_unresolved);
   };
   return run.is_live_elsewhere() ||
-         (!run.has_own_address && std::ranges::any_of(run.neighbor_keys, is_unfinished));
+         (!run.has_own_address && std::ranges::any_of(run.neighbor_keys, is_concurrent_neighbor));
 }
 
 std::vector<RecordKey> RecordSurvey::list_superseding_keys(const RecordKey& key) const {
@@ -149,6 +154,17 @@ std::vector<RecordKey> RecordSurvey::list_concurrent_keys() const {
   std::vector<RecordKey> keys;
   for (const auto& [key, run] : runs_) {
     if (run.is_match() && is_concurrent(run)) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+// They include the ended and superseded ones, which another worker's record can make current again.
+std::vector<RecordKey> RecordSurvey::list_unresolved_keys(std::uint64_t start_epoch) const {
+  std::vector<RecordKey> keys;
+  for (const auto& [key, run] : runs_) {
+    if (!run.has_own_address && run.get_newest().start_epoch < start_epoch && !is_concurrent(run)) {
       keys.push_back(key);
     }
   }

@@ -61,6 +61,8 @@ class RecordSurvey {
   [[nodiscard]] std::vector<RecordKey> list_unfinished_keys() const;
   // Those with this scenario and name that run at another address, beside this one.
   [[nodiscard]] std::vector<RecordKey> list_concurrent_keys() const;
+  // Those of another --join that started before `start_epoch`, and are not known to be concurrent.
+  [[nodiscard]] std::vector<RecordKey> list_unresolved_keys(std::uint64_t start_epoch) const;
 
   // Those that list `key` as superseded.
   [[nodiscard]] std::vector<RecordKey> list_superseding_keys(const RecordKey& key) const;

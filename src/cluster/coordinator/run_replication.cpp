@@ -75,7 +75,8 @@ void require_no_faults(const RecordSurvey& survey, const RecordKey& key) {
           "a worker holds {0} injected faults of run {1:016x}, which has this scenario and "
           "directory name but had another --join. If that run is unrelated, start the worker with "
           "another --state-dir or remove its {1:016x}-*.record, and pass --resume. To continue "
-          "that run, pass --resume with an empty directory and only that run's workers",
+          "that run, pass --resume with an empty directory and only workers without this run's "
+          "record. Either way, inject the other run's faults again if the result needs them",
           record->injected_faults.size(), key.run_id));
     }
   }
@@ -103,8 +104,11 @@ void RunReplication::handle_join(const JoinRequest& request, const ChannelPointe
                                  bool is_on_other_machine) {
   consensus_.add_records(request);
   const bool checks_records = consensus_.is_elected() && takes_faults();
-  // It can throw. A worker that had stored this run's record would show its others as concurrent.
-  const bool has_new_relations = checks_records && relate_other_runs();
+  // It can throw. A worker that stored this run's record without the relations to its other records
+  // would show those as concurrent.
+  if (checks_records && relate_other_runs()) {
+    consensus_.publish_record();
+  }
   consensus_.add_worker(request, channel, is_on_other_machine);
   if (!checks_records) {
     return;
@@ -119,8 +123,6 @@ void RunReplication::handle_join(const JoinRequest& request, const ChannelPointe
     restored_progress_.emplace();
     backup_.start_restore({});
     finish_restore_if_done();
-  } else if (has_new_relations) {
-    consensus_.publish_record();
   }
 }
 
@@ -136,6 +138,11 @@ bool RunReplication::relate_other_runs() {
   }
   for (const RecordKey& key : survey.list_superseding_keys(record.key)) {  // It has outlived them.
     has_changed |= add_key(record.concurrent_keys, key);
+  }
+  if (record.adopts_records != 0) {
+    for (const RecordKey& key : survey.list_unresolved_keys(record.start_epoch)) {
+      has_changed |= add_key(record.unresolved_keys, key);
+    }
   }
   for (const RecordKey& key : survey.list_unfinished_keys()) {
     const ReplicatedRecord& other = *survey.list_records(key).front();

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import unittest
 from pathlib import Path
 
 from cli_testing import wait_until
@@ -9,6 +10,7 @@ from cluster_takeover_test import CHECKPOINT, FAULT, TakeoverTestCase
 from cluster_testing import ENDLESS_OPTIONS, SprayProcess
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures/release-0.4.0-workers"
+PLANE_FAULT = ("--token-file=token", "target=plane", "kind=down")
 
 
 class SelectionTestCase(TakeoverTestCase):
@@ -143,13 +145,70 @@ class SlowOtherRunTest(SelectionTestCase):
         self.assertEqual(coordinator.wait_for_log(r"epoch 1 starts at (\w+)")[1], "0us")
 
 
+class SlowStaleWorkerTest(SelectionTestCase):
+    def start_replacement(self) -> tuple[SprayProcess, SprayProcess]:
+        """Returns its coordinator and worker 0, which has the lost run's record without the fault.
+
+        Worker 1 has that fault, and is not running.
+        """
+        processes = self.start_run(0, (0, 1, 2), *ENDLESS_OPTIONS)
+        wait_until(lambda: any(self.directory.glob("state0/*.record")))
+        processes[0].wait_for_log(CHECKPOINT)
+        processes[1].kill_process()
+        self.inject_fault(0)
+        self.kill_processes(processes)
+        coordinator, _ = self.start_run(1, (3,), *ENDLESS_OPTIONS)
+        self.run_spray("inject", self.addresses[1], *PLANE_FAULT)
+        stale_worker = self.start_worker(0, join=self.addresses[1])
+        coordinator.wait_for_log("has joined")
+        self.run_spray("inject", self.addresses[1], *PLANE_FAULT)  # It waits for every worker.
+        return coordinator, stale_worker
+
+    def check_late_fault_stops_run(self, coordinator: SprayProcess) -> None:
+        self.start_worker(1, join=self.addresses[1])
+        coordinator.wait_for_log("had another --join")
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+
+    def test_a_late_fault_stops_the_run_after_a_restart_of_a_stale_worker(self) -> None:
+        coordinator, stale_worker = self.start_replacement()
+        stale_worker.kill_process()
+        self.start_worker(0, join=self.addresses[1])
+        coordinator.wait_for_log("has joined")
+
+        self.check_late_fault_stops_run(coordinator)
+
+    def test_a_late_fault_stops_the_run_after_a_restart_of_the_coordinator(self) -> None:
+        self.start_replacement()[0].kill_process()
+        coordinator = self.start_machine(1, 2, *ENDLESS_OPTIONS)
+        coordinator.wait_for_log("epoch 1 starts")
+
+        self.check_late_fault_stops_run(coordinator)
+
+
+class SlowKnownIssueLateHolderTest(SelectionTestCase):
+    @unittest.expectedFailure
+    def test_a_late_holder_with_another_address_counts_after_a_restart(self) -> None:
+        """The lost run and its replacement have a confirmed fault each."""
+        self.kill_processes(self.start_faulty_run((0,), *ENDLESS_OPTIONS))
+        coordinator, _ = self.start_run(1, (1,), *ENDLESS_OPTIONS)
+        self.run_spray("inject", self.addresses[1], *PLANE_FAULT)
+        coordinator.kill_process()
+        coordinator = self.start_machine(1, 1, *ENDLESS_OPTIONS)
+        coordinator.wait_for_log("epoch 1 starts")
+
+        self.start_worker(0, join=self.addresses[1])
+
+        coordinator.wait_for_log("had another --join|from time 0")
+        self.assertIn("from time 0, with 2 injected faults", coordinator.log)
+
+
 class SlowReplacedWorkersTest(SelectionTestCase):
     def test_a_late_holder_counts_after_a_restart_of_the_coordinator(self) -> None:
         self.kill_processes(self.start_faulty_run((0,), *ENDLESS_OPTIONS))
         shutil.rmtree(self.directory / "machine0")
         coordinator, _ = self.start_run(0, (1,), *ENDLESS_OPTIONS)
         # Two equal faults with one start time would be copies of each other.
-        self.run_spray("inject", self.address, "--token-file=token", "target=plane", "kind=down")
+        self.run_spray("inject", self.address, *PLANE_FAULT)
         coordinator.kill_process()
         coordinator = self.start_machine(0, 1, *ENDLESS_OPTIONS)
         coordinator.wait_for_log("epoch 1 starts")

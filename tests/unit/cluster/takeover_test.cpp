@@ -70,6 +70,24 @@ TEST_F(RecordSurveyTest, ANeighborInTheSameStateDirectoryIsNotTakenOver) {
   EXPECT_THAT(survey.list_unfinished_keys(), ElementsAre(kKey));
 }
 
+TEST_F(RecordSurveyTest, ARunThatItsNeighborListsAsUnresolvedIsNotConcurrent) {
+  ReplicatedRecord neighbor = make_record(2, 20);
+  neighbor.unresolved_keys = {kKey};
+  add_worker({{make_record(1, 10), RecordSource::kOtherAddress}, {neighbor}});
+  add_worker({{make_record(2, 30)}});  // Of a successor that has missed the list.
+  EXPECT_THAT(survey.list_unfinished_keys(), ElementsAre(kKey, neighbor.key));
+  EXPECT_EQ(select_run_id(), 2);
+}
+
+TEST_F(RecordSurveyTest, ASupersededRunOfAnotherAddressIsUnresolved) {
+  ReplicatedRecord end = make_record(2, 20);
+  end.stage = RunStage::kEnded;
+  end.superseded_keys = {kKey};
+  add_worker({{make_record(1, 10), RecordSource::kOtherAddress}, {end}});
+  add_worker({{make_record(3, 40), RecordSource::kOtherAddress}});
+  EXPECT_THAT(survey.list_unresolved_keys(/*start_epoch=*/30), ElementsAre(kKey));
+}
+
 TEST_F(RecordSurveyTest, ARunOnABorrowedWorkerDiscardsNothing) {
   ReplicatedRecord end = make_record(2, 20);
   end.stage = RunStage::kEnded;
