@@ -34,6 +34,9 @@ paths. They are off with paced uplinks, trains, entropy labels, few spines, anot
 The order of the table must not reach a result. So every heap of connections breaks ties by the order in which they were opened, which fits in the connection's padding. The prototype
 had missed the probe timers and the core pacer, and had counted the unused entries as open writes.
 
+One dependence on that order remains, which an independent test found: `SilenceProber::record_reply` records a reply on a connection that was never silent only if one with a higher index has been.
+Results still depend on the scenario and the seed alone, but a job with many silent peers, such as the field job with 512 hosts and short writes, has another digest than before the table was ordered.
+
 Other jobs, in one run each: the field job 0.96 twice and 1.00 once, step.toml with 32 hosts 0.91, permutation.toml 0.93, all-to-all.toml 0.97, and incast.toml, moe.toml, roce-incast.toml and entropy labels 0.99 to 1.00.
 The field job sends about a sixth of its stripes on the general path, judged by its samples.
 

@@ -32,7 +32,8 @@ constexpr double kNicBytesPerPacket =
     3.0 * sizeof(transport::SentStripe) / transport::kMaxStripeSize;
 constexpr double kLeafBytesPerPacket = kMemberSize;
 constexpr double kEntropyBytesPerPacket = 1.5 * kMemberSize;  // Members take unrelated paths.
-// A NIC with several peers meets standing queues. A fault deepens them, and splits stripes.
+// NICs that send for a round trip or more fill the queues. With several peers, a fault deepens
+// those, and splits stripes.
 constexpr double kQueueBytesPerPacket = 2.6 * kMemberSize;
 constexpr double kEntropyQueueFactor = 3.5;
 constexpr double kFaultQueueBytesPerPacket = 4.3 * kLonePacketSize;
@@ -247,13 +248,12 @@ double estimate_flight_size(const Model& model, std::uint32_t leaf) {
                 kLossBurstBytesPerPacket * flight.packet_count *
                     std::min(model.loss_rates.mean, kMaxBurstLossRate) +
                 sizeof(Batch) * std::min<double>(model.topology.get_leaf_count(), connection_count);
-  if (connection_count > static_cast<double>(nics.size())) {
-    size += kQueueBytesPerPacket * flight.queued_share * active_count *
-            (model.network.has_entropy_labels ? kEntropyQueueFactor : 1.0);
-    if (!model.scenario.faults.empty()) {
-      size += kFaultQueueBytesPerPacket *
-              std::min(active_count, kMaxFaultQueuePacketsPerConnection * connection_count);
-    }
+  const bool has_several_peers = connection_count > static_cast<double>(nics.size());
+  size += kQueueBytesPerPacket * flight.queued_share * active_count *
+          (has_several_peers && model.network.has_entropy_labels ? kEntropyQueueFactor : 1.0);
+  if (has_several_peers && !model.scenario.faults.empty()) {
+    size += kFaultQueueBytesPerPacket *
+            std::min(active_count, kMaxFaultQueuePacketsPerConnection * connection_count);
   }
   if (model.scenario.job.payload == PayloadMode::kBytes) {
     size += kPayloadBytesPerPacket * flight.packet_count +

@@ -120,6 +120,15 @@ TEST(EstimateTest, ShortWritesCountAsStripes) {
   }
 }
 
+TEST(EstimateTest, LongWritesToOnePeerFillTheQueues) {
+  const Model model(parse_scenario(R"(
+    fabric = { hosts = 16384, nics_per_leaf = 256 }
+    traffic = [{ pattern = "permutation", size = "16MiB" }])"));
+  constexpr double kPeakMebibytes = 4654;
+  EXPECT_NEAR(static_cast<double>(estimate_memory_size(model, /*thread_count=*/32) >> 20),
+              kPeakMebibytes, 0.2 * kPeakMebibytes);
+}
+
 double estimate_mebibytes(const std::string& blocks) {
   const Model model(parse_scenario(
       "fabric = { hosts = 48 }\noutput = { writes = false }\ntraffic = [" + blocks + "]"));
