@@ -97,6 +97,16 @@ std::uint64_t get_address_space_limit() {
   return address_space.rlim_cur;
 }
 
+std::uint32_t get_optional_thread_count() {
+  // A thread reserves 8 MiB for its stack and 64 MiB for its heap: about a quarter of this.
+  constexpr std::uint64_t kLimitPerThread = std::uint64_t{256} << 20;
+  rlimit data{};
+  getrlimit(RLIMIT_DATA, &data);
+  const std::uint64_t limit = std::min<std::uint64_t>(get_address_space_limit(), data.rlim_cur);
+  return static_cast<std::uint32_t>(
+      std::clamp<std::uint64_t>(limit / kLimitPerThread, 1, get_usable_core_count()));
+}
+
 std::uint64_t get_shared_memory_size(bool counts_swap) {
   std::uint64_t size = UINT64_MAX;
   if (const auto kibibytes = read_number("/proc/meminfo", "MemAvailable:")) {

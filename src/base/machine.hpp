@@ -8,6 +8,10 @@ namespace spray {
 // At least 1.
 std::uint32_t get_usable_core_count();
 
+// The usable cores, or fewer if the stacks and heaps of that many threads would take much of the
+// process's limit on its address space or data. For work that can do without threads.
+std::uint32_t get_optional_thread_count();
+
 // Bytes that the process can still allocate and touch without swapping.
 std::uint64_t get_available_memory_size(bool counts_swap = false);
 

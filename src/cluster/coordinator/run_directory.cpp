@@ -111,14 +111,14 @@ std::optional<RunProgress> RunDirectory::read_progress() const {
 void RunDirectory::start_at_time_zero() {
   writer_.reset();
   store_.discard_rows();
-  writer_.emplace(get_scenario(), store_.get_directory(), get_usable_core_count());
+  writer_.emplace(get_scenario(), store_.get_directory(), get_optional_thread_count());
 }
 
 bool RunDirectory::restore_progress(const RunProgress& progress) {
   try {
     deserialize_values(
         progress.writer_state,
-        writer_.emplace(get_scenario(), store_.get_directory(), get_usable_core_count()));
+        writer_.emplace(get_scenario(), store_.get_directory(), get_optional_thread_count()));
   } catch (const RunError& error) {
     log_event(fmt::format("{}; recomputing every step from time 0", error.what()));
     return false;
