@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <utility>
 
 #include "unit/transport/test_network.hpp"
@@ -36,6 +37,29 @@ TEST(ErrorTest, RejectedWriteChangesNoByteAndFlushesLaterWrites) {
                 ElementsAre(WriteStatus::kOk, expected, WriteStatus::kFlushed, WriteStatus::kOk));
     EXPECT_EQ(network.get_completions(kReceiver).size(), 2);
   }
+}
+
+TEST(ErrorTest, AckReportsNoPacketBehindARejectedWriteAsPlaced) {
+  TestNetwork network;
+  int arrived_count = 0;
+  int placed_count = 0;
+  network.set_filter([&](TestPacket& packet) {
+    const PacketHeader& header = packet.stripe.header;
+    if (header.kind == PacketKind::kAck && header.ack.status == 0) {
+      arrived_count += std::popcount(header.ack.arrived);
+      placed_count += std::popcount(header.ack.placed);
+    }
+    return true;
+  });
+  WriteRequest rejected = TestNetwork::make_request(kReceiver, 0, 100);
+  ++rejected.key;
+  network.post_write(kSender, rejected);
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, kMebibyte));
+  ASSERT_TRUE(network.run_until_idle());
+  EXPECT_THAT(network.get_statuses(kSender),
+              ElementsAre(WriteStatus::kInvalidKey, WriteStatus::kFlushed));
+  EXPECT_GT(arrived_count, 0);
+  EXPECT_EQ(placed_count, 0);
 }
 
 TEST(ErrorTest, RevokedRegionRejectsWrites) {
