@@ -51,13 +51,13 @@ TEST(ErrorTest, AckReportsNoPacketBehindARejectedWriteAsPlaced) {
     }
     return true;
   });
-  WriteRequest rejected = TestNetwork::make_request(kReceiver, 0, 100);
-  ++rejected.key;
+  WriteRequest rejected = TestNetwork::make_request(kReceiver, 0, 64 << 10);
+  rejected.remote_offset = TestNetwork::kMemorySize;
   network.post_write(kSender, rejected);
-  network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, kMebibyte));
+  network.post_write(kSender, TestNetwork::make_request(kReceiver, kMebibyte, kMebibyte));
   ASSERT_TRUE(network.run_until_idle());
   EXPECT_THAT(network.get_statuses(kSender),
-              ElementsAre(WriteStatus::kInvalidKey, WriteStatus::kFlushed));
+              ElementsAre(WriteStatus::kOutOfBounds, WriteStatus::kFlushed));
   EXPECT_GT(arrived_count, 0);
   EXPECT_EQ(placed_count, 0);
 }
