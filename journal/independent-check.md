@@ -56,7 +56,7 @@ The simulator's self-check caught the first two before the rows were judged, so 
 
 | Find | State |
 | --- | --- |
-| In a partition, the old coordinator with a minority of the workers finished with status 0, without the faults that its successor had confirmed | Fixed: finishing needs half of the workers. Two sides of exactly half could still both finish, which one seed showed, until [the incumbent got the tie](coordinator-takeover.md#two-finishers) |
+| In a partition, the old coordinator with a minority of the workers finished with status 0, without the faults that its successor had confirmed | Fixed: finishing needs half of the workers. Two sides of exactly half could still both finish, which one seed showed, until [the incumbent got the tie](coordinator-takeover.md#quorums-until-040) |
 | The suspects' search died of SIGSEGV before summary.json, in 2 of about 4,500 scenarios: a hypothesis without intervals | Fixed |
 | A forecast's 95% interval held the full run in 48 of 59 scenarios. Flapping links were overestimated up to 2.8 times | 56 of 60 on new seeds, with wider intervals. At 120 samples the median error was 7 to 11% before and 13% after, on different seeds. Two of the four misses are two to three times too high |
 | A forecast of 9,700 overrunning steps with 4,700 faults spent minutes in its courses | Not measured again |

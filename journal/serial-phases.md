@@ -58,3 +58,34 @@ In one process the last step's output starts only once the engine has released i
 - An incast on the full fabric builds, measures and destroys 131,072 endpoints that are larger than in 9f93114: 850 MiB against 550.
 - A run of one short step still joins its complete logs, for 0.07 s on four threads. A smaller log would change suspects.csv.
 - The replay for P3 is sequential, and takes about 40 ms in each step of all-to-all.toml with a flap.
+
+## The result
+
+`make build` of 292583e9 against 9f93114 on a quiet machine with 32 vCPUs of an AMD EPYC, three alternating runs. **18 of 24 cases miss the target of 1.2**; the worst ratio fell from 2.7 to 1.9.
+
+| Case | 9f93114, seconds | Now | Ratio | Peak MiB | In 9f93114 |
+| --- | --: | --: | --: | --: | --: |
+| step/1-thread | 8.32 (8.26-8.40) | 9.35 (9.29-9.74) | 1.12 | 247 | 176 |
+| step/16-threads | 0.84 (0.83-0.86) | 1.18 (1.16-1.30) | 1.40 | 367 | 220 |
+| permutation/1-thread | 0.68 (0.67-0.69) | 0.69 (0.67-0.73) | 1.01 | 73 | 35 |
+| corner/moe | 3.12 (2.96-3.39) | 3.97 (3.90-4.48) | 1.27 | 160 | 83 |
+| corner/incast | 1.01 (0.98-1.19) | 1.44 (1.44-1.45) | 1.43 | 166 | 32 |
+| corner/entropy | 1.92 (1.74-1.99) | 2.79 (2.72-2.92) | 1.45 | 500 | 251 |
+| corner/no-trimming | 1.31 (1.15-1.37) | 1.67 (1.65-1.77) | 1.27 | 334 | 199 |
+| corner/10%-loss | 1.58 (1.56-1.62) | 3.00 (2.97-3.17) | 1.90 | 390 | 88 |
+| corner/bytes | 0.44 (0.40-0.47) | 0.51 (0.49-0.55) | 1.16 | 234 | 147 |
+| corner/million-row-list | 1.89 (1.84-1.99) | 2.56 (2.50-2.69) | 1.35 | 684 | 639 |
+| corner/10-million-rows | 2.77 (2.68-5.11) | 3.79 (3.69-4.24) | 1.37 | 4,247 | 4,763 |
+| corner/watch-all | 1.31 (1.18-1.45) | 1.62 (1.52-1.94) | 1.24 | 330 | 202 |
+| corner/4-threads-a-core | 1.26 (0.94-1.99) | 1.56 (1.50-1.65) | 1.24 | 648 | 407 |
+| work/full-fabric-incast | 0.28 (0.21-1.34) | 0.40 (0.37-0.41) | 1.43 | 902 | 588 |
+| work/1-step | 0.17 (0.15-0.26) | 0.23 (0.21-0.24) | 1.35 | 111 | 26 |
+| work/10-steps | 1.26 (1.23-2.14) | 1.71 (1.37-1.72) | 1.36 | 145 | 27 |
+| work/10-steps-flap | 1.46 (1.28-2.01) | 2.28 (1.75-2.29) | 1.56 | 151 | 28 |
+| work/100-steps | 12.43 (11.23-18.78) | 16.24 (12.57-16.81) | 1.31 | 139 | 26 |
+| work/no-outage | 0.52 (0.43-0.58) | 0.53 (0.48-0.54) | 1.02 | 137 | 37 |
+| work/90ms-outage | 0.44 (0.41-0.53) | 0.54 (0.53-0.58) | 1.23 | 116 | 37 |
+| scale/1024-nics | 2.81 (2.80-3.09) | 4.35 (4.11-4.40) | 1.55 | 254 | 90 |
+| scale/131072-nics | 4.57 (4.53-4.81) | 4.99 (4.84-5.01) | 1.09 | 4,654 | 3,704 |
+| main-job/512-hosts | 13.28 (13.14-14.06) | 13.20 (12.79-14.87) | 0.99 | 1,576 | 1,475 |
+| main-job/16KiB-writes | 1.11 (1.11-1.24) | 1.47 (1.44-1.49) | 1.32 | 2,964 | 2,737 |

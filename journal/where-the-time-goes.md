@@ -358,3 +358,86 @@ The answer to question 2 is in [byte-aligned-codec.md](byte-aligned-codec.md), a
 1. The main job beside 0.4.0, alternately on the same machines, with a program between the runs that only computes and waits at a barrier. The table again.
 2. How long do a power loss, a silent loss and a move stall it?
 3. How long does the field job's output take?
+
+## After the seventh pass: 32 machines of 8 cores
+
+`make build` of 9c4328cb and of 0.4.0, in this order on the same machines. Between the runs, a probe computed for 14 ms on each thread and then waited at a barrier of one-byte messages, 100 times.
+
+| | Probe, ms a round | 0.4.0 | Probe | 9c4328cb |
+| --- | --: | --: | --: | --: |
+| First | 52 | 148.6 s | 56 | 171.3 s |
+| Second | 94 | 179.3 s | 74 | 181.7 s |
+| Third | 87 | 184.2 s | 91 | 165.4 s |
+
+The last probe took 82 ms. **The medians give 0.96, within the hosts' drift; the target was 0.8.** The leaves' CPU time fell from 7,077 to 5,643 s in the third pair, and packing by half, but a round took 93 ms against 97.
+That is about the probe's time, which exchanges no data. The owners send 17% more, and whether that takes back a part of the gain is not known. The third run:
+
+163.8 s on 32 workers of 8 threads, 7.4 times the limit of 22.0 s: the leaves' 5643 s of CPU time, without packing, on all 256 cores. The owners sent 174.9 GB.
+
+| Part | Rounds | Time |
+| --- | --: | --: |
+| start-up | 1 | 1.1 s |
+| window | 1591 | 148.6 s |
+| checkpoint | 12 | 6.9 s |
+| recovery or move | 7 | 3.7 s |
+| step boundary | 1 | 0.8 s |
+| results and output |  | 2.7 s |
+
+The longest recoveries or moves: 1.02 s, 992.1 ms, 637.0 ms, 522.8 ms, 203.8 ms.
+
+| Phase, finished by | 50% | 90% | The last | Long tail |
+| --- | --: | --: | --: | --: |
+| Start-up | 631.5 ms | 806.8 ms | 1.13 s | 325.5 ms |
+| Mean round: exchange | 19.4 ms | 29.0 ms | 40.8 ms | 11.8 ms |
+| Mean round: computing | 41.4 ms | 63.4 ms | 93.4 ms | 30.0 ms |
+| Typical round: exchange | 18.2 ms | 26.1 ms | 35.3 ms | 9.2 ms |
+| Typical round: computing | 41.9 ms | 63.7 ms | 86.9 ms | 23.2 ms |
+| Slowest 1% of rounds: exchange | 47.6 ms | 66.3 ms | 116.2 ms | 49.9 ms |
+| Slowest 1% of rounds: computing | 96.8 ms | 138.9 ms | 271.9 ms | 133.0 ms |
+| Mean checkpoint: pause | 245.7 ms | 354.4 ms | 453.0 ms | 98.7 ms |
+| Mean checkpoint: both copies on disk | 1.35 s | 2.50 s | 3.81 s | 1.31 s |
+| Results, from the last window | 1.57 s | 1.76 s | 1.80 s | 43.3 ms |
+| Output, on the coordinator |  |  | 1.67 s |  |
+
+| The owners' threads, up to each round's 90% | Share |
+| --- | --: |
+| Simulating | 20.4% |
+| Packing and unpacking | 3.2% |
+| Descheduled in a leaf: steal time or preemption | 7.9% |
+| Waiting for the exchange | 31.2% |
+| Waiting for the machine's other threads | 8.5% |
+| Waiting for slower machines | 28.7% |
+
+| Share of a machine's cores, over all rounds | 50% | 90% | Highest |
+| --- | --: | --: | --: |
+| Sending and receiving: the socket threads | 2.5% | 3.0% | 3.1% |
+| The kernel, for all processes | 6.8% | 8.1% | 9.0% |
+| Steal time | 8.4% | 21.4% | 27.4% |
+| Idle | 62.5% | 72.7% | 76.2% |
+| Waiting for the disk (iowait) | 0.1% | 0.2% | 0.4% |
+| Writes and fsync, in the background | 0.7% | 1.2% | 1.8% |
+
+| Why the last owner was behind the mean one | A round | In all |
+| --- | --: | --: |
+| Its last thread was descheduled: steal time or preemption | 21.4 ms | 34.1 s |
+| That thread woke late, or the main thread did | 9.2 ms | 14.6 s |
+| More CPU time for a packet: a slower machine | 7.4 ms | 11.8 s |
+| More work | -1.1 ms | -1.8 s |
+| Its input came later | 11.7 ms | 18.6 s |
+
+32 machines were last at least once. The most frequent ones' shares of the rounds, with their steal time: 12% (19%), 12% (27%), 9% (24%), 6% (8%), 6% (9%).
+
+A further run met three failures, and kept one process's digest and writes.csv. It took 166 s.
+
+| Event | Rounds repeated | Stall | Target |
+| --- | --: | --: | --: |
+| A power loss | 19 | 1.9 s | 3 s |
+| An owner is cut off, and is silent | 129 | 4.3 s | 3 s |
+| A power loss | 140 | 4.7 s | 3 s |
+| Three moves | 17 to 71 | 0.6, 0.8 and 0.9 s | 1 s |
+
+Two power losses of an earlier build had taken 2.4 and 3.1 s ([parts](replay-without-barrier.md)). In the third pair, 0.4.0's moves stalled it for 1.2, 1.2, 3.2 and 8.2 s, and the new ones for 0.5, 0.6, 1.0 and 1.0 s. One move of the second run took 2.6 s by the coordinator's log.
+Of the 4.3 s, detection took 1.2, fetching and decoding the last image 1.4, and the replay 1.5.
+
+The field job took 270 s, 5.4 times its limit of 50 s, and 1.016 of ideal, with every write ok and P3 inconclusive. **Its output took 28 s, against a target of 10** and 55 to 82 s before.
+The coordinator kept one to three of its eight cores busy in that time, so [the search's serial parts](serial-phases.md#what-stands-in-the-way) remain.
