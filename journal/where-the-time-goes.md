@@ -441,3 +441,43 @@ Of the 4.3 s, detection took 1.2, fetching and decoding the last image 1.4, and 
 
 The field job took 270 s, 5.4 times its limit of 50 s, and 1.016 of ideal, with every write ok and P3 inconclusive. **Its output took 28 s, against a target of 10** and 55 to 82 s before.
 The coordinator kept one to three of its eight cores busy in that time, so [the search's serial parts](serial-phases.md#what-stands-in-the-way) remain.
+
+## After the seventh pass: one machine
+
+The main job at full size on a quiet machine with 32 vCPUs of an AMD EPYC without AVX-512, both programs from `make build`, alternately:
+
+| Seconds | First | Second | Third | CPU seconds, median | Peak GiB |
+| --- | --: | --: | --: | --: | --: |
+| 0.4.0 | 252.0 | 236.9 | 237.6 | 7,285 | 34.4 |
+| 292583e9 | 194.2 | 187.8 | 181.0 | 5,872 | 34.8 |
+
+**The medians give 0.79**, against a target of 0.8 and an aim of 0.5. The peak is 1.2% higher. [A later change](leaf-window-cost.md) lowered it by 5% with 1,024 hosts. The digest and writes.csv equal those of bf2f6697.
+
+The median run took 1.05 times the limit of today's engine, 178 s, and 4.7 times the [protocol's estimated limit](engine-speed-sixth-pass.md#the-result) of 40 s.
+
+| Part | Seconds |
+| --- | --: |
+| Set-up | 0.6 |
+| 1610 windows | 180.7 |
+| Between the windows | 0.5 |
+| The last step's end | 2.7 |
+| Results and output | 0.9 |
+
+| Window, finished by | 50% of the threads | 90% | The last |
+| --- | --: | --: | --: |
+| Mean | 110.4 ms | 111.2 ms | 118.9 ms |
+| Typical | 114.1 ms | 114.9 ms | 115.7 ms |
+| Slowest 1% | 291.9 ms | 295.4 ms | 297.7 ms |
+
+| The 32 threads, in the windows | Share |
+| --- | --: |
+| Computing, 5697 s | 98.5% |
+| Descheduled | 0.1% |
+| Waiting for other threads | 1.4% |
+
+## What stands in the way, after the seventh pass
+
+| Machines | Time | Limit | What holds it |
+| --- | --: | --: | --- |
+| One of 32 cores | 188 s | 178 s | The packet's cost. The [ports](engine-port-matrix.md), the [sender](plain-sender.md) and the [receiver](receiver-packet-cost.md) each lost about a third, and no large part is left in them. [Loading the NICs' state](leaf-window-cost.md) twice a window stays, since any NIC can send to a neighbor at any time |
+| 32 of 8 cores | 171 s | 22 s | The hosts: a probe that only computes and waits takes 52 to 94 ms a round there, and the job 93 |
