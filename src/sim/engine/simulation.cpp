@@ -48,7 +48,11 @@ RunOutcome run_simulation(const Model& model, const RunOptions& options) {
     }
     if (command.kind == RoundKind::kEndStep && command.step + 1 == model.scenario.job.step_count) {
       // The step's rows are too large for the gaps that the growth of the buffers has left.
+      // A sanitizer replaces the allocator, so the C library's would initialize itself in this
+      // call, which is not safe on several threads of a sweep at once.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
       malloc_trim(0);
+#endif
     }
     const RoundStatus status = run_timed_round(partition, command);
     controller.handle_status(status);
