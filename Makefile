@@ -10,7 +10,7 @@ CONFIGURE_OPTIMIZED := profile=$(if $(filter 1,$(PGO)),$$(scripts/train-profile 
 	$(CONFIGURE) -DSPRAY_PROFILE_INPUT="$$profile"
 BUILD := cmake --build --preset release --parallel $(JOBS)
 
-.PHONY: build pgo demo test lint bench compare install package torch test-torch lint-torch clean \
+.PHONY: build demo test lint bench compare install package torch test-torch lint-torch clean \
 	configure-torch build-torch-tests
 .NOTPARALLEL:
 
@@ -18,9 +18,6 @@ build:
 	@scripts/install-dependencies build
 	$(CONFIGURE_OPTIMIZED)
 	$(BUILD) --target products examples/all
-
-# An earlier name of `build`.
-pgo: build
 
 demo:
 	@scripts/install-dependencies build

@@ -1,5 +1,7 @@
 # Surviving the loss of the coordinator's machine
 
+Each of the three quorum rules below has been replaced: see [named voters](named-voters.md), and [the protocol](../src/cluster/takeover.md) for the implemented one.
+
 ## Problem
 
 The injected faults existed only in the coordinator's output directory, and they cannot be recomputed. With 8 workers, removing that directory after a confirmed

@@ -43,7 +43,7 @@ typedef enum spray_write_status {
   SPRAY_WRITE_INVALID_KEY,   /* The peer has no region with this key. */
   SPRAY_WRITE_OUT_OF_BOUNDS, /* The range is not inside the region. */
   SPRAY_WRITE_FLUSHED,       /* An earlier write to this peer failed. */
-  SPRAY_WRITE_HOST_CRASHED   /* Simulated cluster only: the sender's own host crashed. */
+  SPRAY_WRITE_HOST_CRASHED   /* Simulated cluster only: the sender's host or a server failed. */
 } spray_write_status;
 
 typedef struct spray_endpoint spray_endpoint;

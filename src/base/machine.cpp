@@ -133,6 +133,14 @@ std::uint64_t get_peak_rss_size() {
   return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
 }
 
+void release_free_memory() {
+  // A sanitizer replaces the allocator, so the C library's would initialize itself in this call,
+  // which is not safe on several threads at once.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+  malloc_trim(0);
+#endif
+}
+
 void restart_with_huge_pages(char** arguments) {
   constexpr const char* kTunables = "glibc.malloc.hugetlb=1";
   if (const char* const tunables = std::getenv("GLIBC_TUNABLES")) {

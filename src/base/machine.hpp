@@ -22,6 +22,9 @@ std::uint64_t get_address_space_limit();
 
 std::uint64_t get_peak_rss_size();
 
+// Returns the heap's free pages to the kernel.
+void release_free_memory();
+
 // Restarts the program, once, with the C library's heap on transparent huge pages, which only an
 // environment variable can select. A large simulation touches far more pages than the TLB holds.
 // Returns if GLIBC_TUNABLES is set or the restart fails. Call first in main.

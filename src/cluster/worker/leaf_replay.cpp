@@ -5,9 +5,22 @@
 #include <tuple>
 #include <utility>
 
+#include "base/hash.hpp"
 #include "base/parallel.hpp"
 
 namespace spray::cluster {
+
+std::uint64_t compute_status_checksum(std::uint64_t round, const engine::RoundStatus& status) {
+  const auto& [sent, duplicated, delivered, dropped, lost, delivered_data] = status.packets;
+  std::uint64_t checksum = 0;
+  std::uint64_t index = 0;
+  for (const std::uint64_t count : {static_cast<std::uint64_t>(status.open_count),
+                                    static_cast<std::uint64_t>(status.blocked_count), sent,
+                                    duplicated, delivered, dropped, lost, delivered_data}) {
+    checksum += count * (hash_values(round, index++) | 1);
+  }
+  return checksum;
+}
 
 LeafReplay::LeafReplay(const Plan& plan, const engine::Model& model,
                        engine::StepController controller, std::vector<ReplayInput> inputs)
@@ -66,7 +79,7 @@ std::vector<Parcel> LeafReplay::run_leaves(const engine::LeafMap& leaves,
 
 void LeafReplay::run_leaf(std::uint32_t leaf, std::shared_ptr<engine::Leaf> state,
                           RoundParcels& parcels, const OutputHandler& handle_output,
-                          const std::stop_token& stop_token) const {
+                          const std::stop_token& stop_token) {
   ParcelReader reader(model_, /*thread_count=*/1);
   engine::Partition partition(model_, {&leaf, 1}, /*thread_count=*/1,
                               std::bind_front(&ParcelReader::take_batches, &reader),
@@ -75,18 +88,21 @@ void LeafReplay::run_leaf(std::uint32_t leaf, std::shared_ptr<engine::Leaf> stat
     if (index != 0 && !reader.set_parcels(std::move(parcels[index - 1])).empty()) {
       partition.expect_inbound(leaf);
     }
-    partition.run_round(commands_[index], [&](const engine::LeafOutput& output) {
-      const EncodedBatches batches = encode_batches(model_, output.batches);
-      handle_output(leaf, first_round_ + index, output.status, batches);
-      if (index + 1 == commands_.size()) {
-        // The partition delivers a leaf's batch for itself, except that of its last round.
-        const std::vector<std::uint32_t> leaf_owners(model_.topology.get_leaf_count());
-        ParcelWriter writer(leaf_owners, /*owner_count=*/1);
-        writer.add_batches(
-            batches, [leaf](std::uint32_t destination) { return destination == leaf; }, SIZE_MAX);
-        std::ranges::move(writer.take_parcels(), std::back_inserter(parcels.back()));
-      }
-    });
+    const engine::RoundStatus status =
+        partition.run_round(commands_[index], [&](const engine::LeafOutput& output) {
+          const EncodedBatches batches = encode_batches(model_, output.batches);
+          handle_output(leaf, first_round_ + index, output.status, batches);
+          if (index + 1 == commands_.size()) {
+            // The partition delivers a leaf's batch for itself, except that of its last round.
+            const std::vector<std::uint32_t> leaf_owners(model_.topology.get_leaf_count());
+            ParcelWriter writer(leaf_owners, /*owner_count=*/1);
+            writer.add_batches(
+                batches, [leaf](std::uint32_t destination) { return destination == leaf; },
+                SIZE_MAX);
+            std::ranges::move(writer.take_parcels(), std::back_inserter(parcels.back()));
+          }
+        });
+    status_checksum_ += compute_status_checksum(first_round_ + index, status);
     std::ignore = partition.take_results();  // Of a committed step.
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -12,6 +13,10 @@
 #include "sim/engine/step_controller.hpp"
 
 namespace spray::cluster {
+
+// Linear in the counts of `status`, so the leaves' checksums of a round add up to that of their
+// merged status.
+std::uint64_t compute_status_checksum(std::uint64_t round, const engine::RoundStatus& status);
 
 // Runs restored leaves through the rounds after the checkpoint, on input that is all logged. No
 // leaf waits for another, so such a round costs one leaf's computing and no barrier.
@@ -39,17 +44,21 @@ class LeafReplay {
                                  const OutputHandler& handle_output,
                                  const std::stop_token& stop_token);
 
+  // The sum of compute_status_checksum over the leaves and rounds that have run.
+  [[nodiscard]] std::uint64_t get_status_checksum() const { return status_checksum_; }
+
  private:
   using RoundParcels = std::vector<std::vector<Parcel>>;  // By round, from `first_round_`.
 
   void run_leaf(std::uint32_t leaf, std::shared_ptr<engine::Leaf> state, RoundParcels& parcels,
-                const OutputHandler& handle_output, const std::stop_token& stop_token) const;
+                const OutputHandler& handle_output, const std::stop_token& stop_token);
 
   const engine::Model& model_;
   std::uint64_t first_round_;
   std::vector<engine::RoundStatus> merged_statuses_;
   std::vector<engine::RoundCommand> commands_;
   std::map<std::uint32_t, RoundParcels> leaf_parcels_;
+  std::atomic<std::uint64_t> status_checksum_ = 0;
 };
 
 }  // namespace spray::cluster

@@ -37,13 +37,15 @@ struct RoundSummary {
   // Of LeafReplay::get_end_round, in the exchange that follows the replays.
   std::uint64_t min_replayed_round = UINT64_MAX;
   std::uint64_t max_replayed_round = 0;
+  std::uint64_t replay_residue = 0;  // See OwnerLoop::replay_residue_.
   SharingSummary sharing;
   bool pipelines_window = false;  // Of the round after the next.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(status, clients, directives, emitted_count, min_history_checksum, max_history_checksum,
-            live_round, min_replayed_round, max_replayed_round, sharing, pipelines_window);
+            live_round, min_replayed_round, max_replayed_round, replay_residue, sharing,
+            pipelines_window);
   }
 };
 
@@ -76,6 +78,7 @@ Bytes merge_round_summaries(const std::vector<Bytes>& summaries) {
     merged.live_round = std::max(merged.live_round, summary.live_round);
     merged.min_replayed_round = std::min(merged.min_replayed_round, summary.min_replayed_round);
     merged.max_replayed_round = std::max(merged.max_replayed_round, summary.max_replayed_round);
+    merged.replay_residue += summary.replay_residue;
   }
   return serialize_values(merged);
 }
@@ -267,9 +270,17 @@ bool OwnerLoop::skip_logged_rounds() {
       context_.send_report(HistoryDiverged{progress_.round});
       return false;
     }
+    for (const auto& [leaf, pointer] : state_.kept_leaves) {
+      replay_residue_ += compute_status_checksum(
+          progress_.round, state_.log.replay_leaf(leaf, progress_.round, [](EncodedBatches) {}));
+    }
+    if (context_.replica.rank == 0) {
+      replay_residue_ -= compute_status_checksum(progress_.round, status);
+    }
     std::ignore = controller_.plan_round();
     controller_.handle_status(status);
   }
+  replay_residue_ += replay ? replay->get_status_checksum() : 0;
   for (const std::uint32_t leaf : parcel_reader_.set_parcels(std::move(last_parcels))) {
     partition_->expect_inbound(leaf);
   }
@@ -404,6 +415,7 @@ OwnerLoop::RoundOutcome OwnerLoop::run_round(const engine::RoundCommand& command
   RoundSummary summary;
   summary.status = run_leaves(command);
   summary.live_round = state_.next_round;
+  summary.replay_residue = std::exchange(replay_residue_, 0);
   summary.pipelines_window = select_pipelining();
   if (attached_nics_) {
     summary.clients = attached_nics_->summarize_round();
@@ -429,7 +441,7 @@ OwnerLoop::RoundOutcome OwnerLoop::run_round(const engine::RoundCommand& command
   engine::RoundStatus logged_status = summary.status;
   logged_status.next_event_time -=
       logged_status.next_event_time % controller_.get_window_duration();
-  if (summary.min_history_checksum != summary.max_history_checksum ||
+  if (summary.min_history_checksum != summary.max_history_checksum || summary.replay_residue != 0 ||
       (state_.log.is_recording() &&
        !state_.log.add_merged_status(progress_.round, logged_status)) ||
       !load_parcels(std::move(result->parcels), is_pipelined(command))) {

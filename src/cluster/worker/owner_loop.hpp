@@ -110,8 +110,11 @@ class OwnerLoop {
 
   WorkerProgress progress_;
   std::optional<double> last_busy_seconds_;  // Of the last window.
-  std::uint64_t live_round_;                 // From which every leaf of the run runs.
-  std::uint64_t log_interval_round_ = 0;     // Of the last checkpoint, which may be incomplete.
+  // The status checksums of this owner's leaves in the rounds without a barrier, on rank 0 less
+  // those of the logged merged statuses. The next round checks that the owners' sum is 0.
+  std::uint64_t replay_residue_ = 0;
+  std::uint64_t live_round_;              // From which every leaf of the run runs.
+  std::uint64_t log_interval_round_ = 0;  // Of the last checkpoint, which may be incomplete.
   bool is_replaying_;
   std::uint64_t initial_data_packet_count_ = 0;
   std::optional<CheckpointWriter> checkpoint_writer_;

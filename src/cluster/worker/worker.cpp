@@ -1,7 +1,6 @@
 #include "cluster/worker/worker.hpp"
 
 #include <fmt/format.h>
-#include <malloc.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -214,7 +213,8 @@ class Worker {
     }
     log_event(fmt::format("{}; leaving this run of the sweep", description));
     handle_order(LeaveRun{});
-    malloc_trim(0);  // The stacks of the next run's threads cannot use the heap's free memory.
+    release_free_memory();  // The stacks of the next run's threads cannot use the heap's free
+                            // memory.
   }
 
   void leave_run() {
@@ -231,7 +231,7 @@ class Worker {
     kept_state_.reset();
     logs_.leave_run();
     if (options_.thread_count > 1) {
-      malloc_trim(0);  // The next run's threads may allocate from other arenas.
+      release_free_memory();  // The next run's threads may allocate from other arenas.
     }
     std::exchange(coordinator_, nullptr)->close();  // Last, so that keepalives cover the above.
   }

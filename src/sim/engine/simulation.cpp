@@ -1,7 +1,6 @@
 #include "sim/engine/simulation.hpp"
 
 #include <fmt/format.h>
-#include <malloc.h>
 
 #include <numeric>
 #include <utility>
@@ -48,11 +47,7 @@ RunOutcome run_simulation(const Model& model, const RunOptions& options) {
     }
     if (command.kind == RoundKind::kEndStep && command.step + 1 == model.scenario.job.step_count) {
       // The step's rows are too large for the gaps that the growth of the buffers has left.
-      // A sanitizer replaces the allocator, so the C library's would initialize itself in this
-      // call, which is not safe on several threads of a sweep at once.
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-      malloc_trim(0);
-#endif
+      release_free_memory();
     }
     const RoundStatus status = run_timed_round(partition, command);
     controller.handle_status(status);

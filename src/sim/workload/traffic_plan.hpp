@@ -136,8 +136,6 @@ class TrafficPlan {
   [[nodiscard]] bool records_nodes() const {
     return node_instance_count_ + intra_host_transfer_count_ <= kMaxGraphRecordCount;
   }
-  // Of one step.
-  [[nodiscard]] std::uint64_t get_node_instance_count() const { return node_instance_count_; }
   // The blocks whose `after` names `traffic_block`.
   [[nodiscard]] std::span<const std::uint32_t> get_successors(std::uint32_t traffic_block) const {
     return successors_[traffic_block];

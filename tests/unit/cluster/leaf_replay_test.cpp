@@ -51,6 +51,7 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
   struct EpochResult {
     std::map<std::uint32_t, std::string> leaf_rows;
     std::vector<std::uint64_t> skipped_round_counts;  // By rank.
+    std::size_t diverged_owner_count = 0;
   };
 
   void SetUp() override {
@@ -146,7 +147,8 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
     } else {
       peer.state = std::make_unique<OwnerState>(scenario, plan);
     }
-    EXPECT_TRUE(OwnerLoop(*peer.state, context, peer.images, stop_source.get_token()).run_rounds());
+    EXPECT_NE(OwnerLoop(*peer.state, context, peer.images, stop_source.get_token()).run_rounds(),
+              expects_divergence);
   }
 
   void submit_summary(Bytes summary) {
@@ -174,6 +176,10 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
 
   void handle_report(const ReportBody& body) {
     const std::lock_guard lock(mutex);
+    if (expects_divergence && std::holds_alternative<HistoryDiverged>(body)) {
+      ++result.diverged_owner_count;
+      return;
+    }
     const auto* const step = std::get_if<StepFinished>(&body);
     if (step == nullptr) {
       ADD_FAILURE() << "unexpected report of type " << body.index();
@@ -205,6 +211,7 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
   Plan plan;
   std::map<std::uint32_t, std::string> expected_rows;
   std::uint64_t input_buffer_size = UINT64_MAX;  // Of rank 0, for its ReplayInputs only.
+  bool expects_divergence = false;
 
   // These belong to the running epoch.
   std::deque<OwnerContext> contexts;
@@ -219,6 +226,17 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
 TEST_P(LeafReplayTest, AMirrorCompletesTheInputOfALostOwnersLeaves) {
   plan.mirror_source = 0;
   expect_undisturbed_rows(run_epoch({0, 0, 1, 1, 2, 2, 0, 1}, {0, 1, 2}, kNoStop), kStopRound - 1);
+}
+
+TEST_P(LeafReplayTest, ADifferenceInOneRoundWithoutTheBarrierIsADivergence) {
+  for (LogPeer& peer : peers) {
+    // NOLINTNEXTLINE(*-const-cast)
+    ++const_cast<engine::RoundStatus&>(peer.state->log.get_merged_status(3)).packets.delivered;
+  }
+  expects_divergence = true;
+  const EpochResult epoch = run_epoch({0, 2, 1, 1, 0, 1, 2, 0}, {0, 1, 2, 3}, kNoStop);
+  EXPECT_EQ(epoch.diverged_owner_count, 3);
+  EXPECT_TRUE(epoch.leaf_rows.empty());
 }
 
 TEST_P(LeafReplayTest, TheRoundsWhoseInputExceedsAnOwnersBufferRunAtTheBarrier) {
