@@ -146,6 +146,8 @@ class ServeTest(CliTestCase):
         scenario = BACKGROUND_SCENARIO.replace("60000", "3")
         for signal_number in (signal.SIGTERM, signal.SIGKILL):
             cluster = self.start_cluster("--output=out", "--overwrite", scenario=scenario)
+            # ThreadSanitizer can drop a signal that arrives before the program's first wait.
+            self.run_spray("status", self.address)
             os.killpg(cluster.pid, signal_number)
             cluster.wait()
             expected_rows = self.read_file("out/writes.csv")

@@ -266,13 +266,13 @@ class ServeAddressTest(NamespaceTestCase):
         assert process.stdout is not None
 
         line = next(line for line in process.stdout if line.startswith("SPRAY_CLUSTER="))
+        # ThreadSanitizer can drop a signal that arrives before the program's first wait.
+        self.wait_for_exit(
+            self.server.start_program(
+                PROGRAM, "status", "127.0.0.1:7000", variables={"SPRAY_TOKEN": "test-secret"}
+            )
+        )
         process.terminate()
-        # ThreadSanitizer can drop a signal during start-up. If the handler did receive the first
-        # signal, the second forces a nonzero exit status, which fails the test.
-        try:
-            process.wait(timeout=TIMEOUT / 4)
-        except subprocess.TimeoutExpired:
-            process.terminate()
 
         self.assertEqual(line, f"SPRAY_CLUSTER={os.uname().nodename}:7000\n")
         self.wait_for_exit(process)
