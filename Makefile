@@ -51,7 +51,7 @@ package:
 	@scripts/install-dependencies build package
 	$(CONFIGURE_OPTIMIZED) -DCMAKE_INSTALL_LIBDIR=lib/$$(dpkg-architecture -qDEB_HOST_MULTIARCH)
 	$(BUILD) --target products
-	cpack --config build/CPackConfig.cmake -B build
+	umask 022 && cpack --config build/CPackConfig.cmake -B build
 
 torch: configure-torch
 	cmake --build build-torch --parallel $(JOBS) --target spray_torch

@@ -12,7 +12,7 @@ The signal never reached the handler, as in `journal/build-time.md`. With 24 sta
 
 ## Fix
 
-The test repeats the signal once, after 30 s, and still requires status 0. Omitting the test from the preset was rejected.
+The test first waits for an answer to `spray status`, so the program has blocked once. With 10 starts at once, 3 of 120 signals were lost without that and 0 of 120 with it. `test_run_does_not_resume_a_served_directory` does the same, and runs under ThreadSanitizer again. The first fix repeated the signal, which would have hidden an ignored one.
 
 ## Test
 

@@ -66,6 +66,7 @@ report::OutputWriter run_locally(const engine::Model& model, const LocalRunOptio
     throw RunError(fmt::format("interrupted; the results of {} of {} steps are saved",
                                writer.get_finished_step_count(), model.scenario.job.step_count));
   }
+  run.finalize_faults();
   write_summary(report::RunStatus::kFinished);
   return writer;
 }

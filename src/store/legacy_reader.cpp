@@ -121,6 +121,9 @@ Record infer_record_from_scenario(const AnchoredPath& directory, const json& sum
         "its run has finished with another scenario than scenario.toml and its list files. After "
         "an edit, undo it or pass --overwrite; after a restore, remove summary.json");
   }
+  if (auto record = parse_injection_comment(read_scenario_text(directory), scenario)) {
+    return *std::move(record);
+  }
   Record record;
   if (has_binary_record) {
     record = *binary_record;

@@ -48,6 +48,7 @@ void visit_fault(Fault& fault, Visitor visit) {
 // The members that JSON represents as they are.
 template <typename RecordType, typename Visitor>
 void visit_plain_members(RecordType& record, Visitor visit) {
+  visit("discard_time", record.discard_time);
   visit("is_served", record.is_served);
   visit("is_sweep_run", record.is_sweep_run);
   visit("job_checksum", record.job_checksum);

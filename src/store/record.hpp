@@ -26,6 +26,8 @@ struct Record {
   // Of a run.
   std::uint64_t run_id = 0;
   std::vector<Fault> injected_faults;
+  // Wall time in microseconds of a start without --resume, which discards earlier runs; else 0.
+  std::uint64_t discard_time = 0;
   bool is_served = false;
   bool is_sweep_run = false;
 

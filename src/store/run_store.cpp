@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <random>
 #include <system_error>
 #include <utility>
@@ -101,6 +102,9 @@ void RunStore::open_directory(const RunOptions& options) {
     record.files = stored.list_deletable_files();
     record.is_sweep_run = options.is_sweep_run;
     record.is_served = options.is_served;
+    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    record.discard_time =
+        resumes ? 0 : static_cast<std::uint64_t>(now / std::chrono::microseconds{1});
   }
   record.run_id = record.run_id == 0 ? generate_run_id() : record.run_id;
   check_write_access(get_path());
@@ -289,6 +293,8 @@ OutputFile RunStore::format_main_file() const {
   OutputFile file{kResolvedScenarioName, format_scenario(scenario_)};
   if (get_record().is_served) {
     file.contents.insert(kResolvedScenarioHeading.size(), kServedComment);
+  } else if (!are_faults_final_ && !get_record().injected_faults.empty()) {
+    file.contents.insert(kResolvedScenarioHeading.size(), format_injection_comment(get_record()));
   }
   return file;
 }
@@ -328,6 +334,17 @@ void RunStore::save_injected_faults(std::vector<Fault> faults) {
   scenario_.faults.resize(scenario_.faults.size() - injected_faults.size());
   injected_faults = std::move(faults);
   std::ranges::copy(injected_faults, std::back_inserter(scenario_.faults));
+  save_main_file();
+}
+
+void RunStore::finalize_faults() {
+  are_faults_final_ = true;
+  if (!get_record().injected_faults.empty()) {
+    save_main_file();
+  }
+}
+
+void RunStore::save_main_file() {
   const std::array files{format_main_file()};
   directory_->stage_files(files);
   directory_->install_files(files);

@@ -47,6 +47,8 @@ class RunStore {
 
   // Replaces the injected faults, in the record and then in scenario.toml.
   void save_injected_faults(std::vector<Fault> faults);
+  // Precedes the summary of a finished run, whose scenario.toml equals that of a plain run.
+  void finalize_faults();
 
   [[nodiscard]] const std::shared_ptr<Directory>& get_directory() const { return directory_; }
   [[nodiscard]] const AnchoredPath& get_path() const { return directory_->get_path(); }
@@ -65,6 +67,7 @@ class RunStore {
   void unshare_rows(const std::string& name) const;
   [[nodiscard]] OutputFile format_main_file() const;
   void save_scenario();
+  void save_main_file();
 
   Scenario scenario_;
   std::shared_ptr<Directory> directory_;
@@ -72,6 +75,7 @@ class RunStore {
   bool has_earlier_record_ = false;
   bool keeps_earlier_record_ = false;  // It has injected faults that the run does not take.
   bool is_resumed_ = false;
+  bool are_faults_final_ = false;
   bool are_rows_verified_ = true;
   std::vector<std::string> unverified_names_;
   std::vector<std::string> missing_names_;  // The results that the user has removed or emptied.

@@ -3,17 +3,42 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/error.hpp"
 #include "scenario/target_set.hpp"
 #include "scenario/writer.hpp"
-#include "store/record.hpp"
 
 namespace spray::store {
 
 bool has_served_comment(const AnchoredPath& directory) {
   const std::string_view comment = kServedComment.substr(0, kServedComment.size() - 1);  // Or CRLF.
   return read_regular_file(directory / kResolvedScenarioName).find(comment) != std::string::npos;
+}
+
+std::string format_injection_comment(const Record& record) {
+  return fmt::format("# Unfinished run {} of scenario {}: the last {} faults are injected.\n",
+                     format_checksum(record.run_id), format_checksum(record.scenario_checksum),
+                     record.injected_faults.size());
+}
+
+std::optional<Record> parse_injection_comment(const std::string& text, const Scenario& scenario) {
+  const std::regex pattern(
+      "# Unfinished run ([0-9a-f]{16}) of scenario ([0-9a-f]{16}): the last ([0-9]{1,9}) faults");
+  std::smatch match;
+  if (!std::regex_search(text, match, pattern) || std::stoul(match[3]) > scenario.faults.size()) {
+    return std::nullopt;
+  }
+  Record record;
+  record.run_id = parse_checksum(match[1]);
+  record.scenario_checksum = parse_checksum(match[2]);
+  const std::span faults = std::span(scenario.faults).last(std::stoul(match[3]));
+  record.injected_faults.assign(faults.begin(), faults.end());
+  if (compute_scenario_checksum(remove_injected_faults(scenario, faults)) !=
+      record.scenario_checksum) {
+    return std::nullopt;
+  }
+  return record;
 }
 
 std::uint64_t compute_scenario_checksum(const Scenario& scenario) {

@@ -8,6 +8,7 @@
 
 #include "base/anchored_path.hpp"
 #include "scenario/parser.hpp"
+#include "store/record.hpp"
 
 // A run's scenario.toml and list files.
 namespace spray::store {
@@ -18,6 +19,12 @@ inline constexpr std::string_view kServedComment =
     "# Run by spray serve: the results also depend on the clients' writes.\n";
 
 bool has_served_comment(const AnchoredPath& directory);
+
+// Follows the heading while a run with injected faults is unfinished, for a directory that loses
+// its record. No scenario checksum covers it.
+std::string format_injection_comment(const Record& record);
+// The id, checksum and injected faults in such a comment, if it describes the saved `scenario`.
+std::optional<Record> parse_injection_comment(const std::string& text, const Scenario& scenario);
 
 // Of the files that save `scenario`, and of a control run's faults, which those omit. Another
 // release may write the same scenario differently.

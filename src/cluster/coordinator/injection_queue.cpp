@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "cluster/coordinator/record_consensus.hpp"
 #include "net/channel/log.hpp"
 #include "scenario/limits.hpp"
 #include "scenario/parser.hpp"
@@ -56,6 +57,9 @@ void InjectionQueue::commit_faults(const FaultsInjected& report) {
     return;
   }
   try {
+    if (listener_ == nullptr) {  // No voter learns of these, so the directory leaves their lineage.
+      remove_directory_votes(get_cluster_directory(directory_.get_path()));
+    }
     directory_.commit_faults(report.faults);
   } catch (const std::exception& error) {
     send_client_reply(entries_.front().client, ReplyKind::kRunError,

@@ -26,10 +26,10 @@ bool has_majority(const VoterIds& ids, const VoterIds& voter_ids) {
   return voter_ids.empty() || 2 * count_common_ids(ids, voter_ids) > voter_ids.size();
 }
 
-std::vector<std::string> sort_faults(const ReplicatedRecord& record) {
-  std::vector<std::string> faults = record.injected_faults;
+bool includes_faults(std::vector<std::string> faults, std::vector<std::string> other_faults) {
   std::ranges::sort(faults);
-  return faults;
+  std::ranges::sort(other_faults);
+  return std::ranges::includes(faults, other_faults);
 }
 
 bool is_any_vote(const Vote& /*vote*/) { return true; }
@@ -67,7 +67,10 @@ RecordConsensus::RecordConsensus(RecordQuery query, const AnchoredPath& cluster_
   std::vector<RecordCopy> copies;
   for (RecordFile& file : directory_store_.read_files()) {
     if (ReplicatedRecord& record = file.state.record; record.version != RecordVersion{}) {
-      directory_epoch_ = std::max(directory_epoch_, record.version.fencing_epoch);
+      if (record.version.fencing_epoch > directory_epoch_) {
+        directory_epoch_ = record.version.fencing_epoch;
+        directory_lineage_id_ = record.lineage_id;
+      }
       // A renamed directory continues its run. A copy does so only under the same name.
       copies.push_back(
           {std::move(record), file.is_original ? RecordSource::kMemory : RecordSource::kDisk});
@@ -224,12 +227,11 @@ void RecordConsensus::win_election(bool keeps_voters) {
                                                                    : draw_fencing_epoch(max_epoch));
   record_->expected_worker_count = options_.expected_worker_count;
   // A copy of this directory may have sealed the run on other voters, without this one's faults.
-  if (record_->stage != RunStage::kOpen && directory_voter_) {
-    const ReplicatedRecord& own_record = directory_voter_->get_record();
-    if (own_record.lineage_id != record_->lineage_id &&
-        !std::ranges::includes(sort_faults(*record_), sort_faults(own_record))) {
-      record_->stage = RunStage::kOpen;
-    }
+  const std::vector<std::string>& faults = record_->injected_faults;
+  if (directory_voter_ && directory_lineage_id_ != record_->lineage_id &&
+      !(includes_faults(faults, survey_.get_query().directory_faults) &&
+        includes_faults(faults, directory_voter_->get_record().injected_faults))) {
+    record_->stage = RunStage::kOpen;
   }
   if (!keeps_voters && record_->stage != RunStage::kEnded) {
     record_->lineage_id = generate_id();

@@ -101,12 +101,13 @@ class RecordConsensus {
   RecordPublisher publisher_;
   std::optional<Voter> directory_voter_;
   Vote directory_vote_;
-  RecordKey key_;                           // Of the last RequestVote.
-  std::uint64_t requested_epoch_ = 0;       // The same.
-  std::uint64_t max_promised_epoch_ = 0;    // In any vote.
-  std::uint64_t directory_epoch_ = 0;       // Of the directory's record at the start.
-  std::optional<ReplicatedRecord> record_;  // Set by the election.
-  std::uint64_t voters_revision_ = 1;       // The last that changed the voters, or the first.
+  RecordKey key_;                                      // Of the last RequestVote.
+  std::uint64_t requested_epoch_ = 0;                  // The same.
+  std::uint64_t max_promised_epoch_ = 0;               // In any vote.
+  std::uint64_t directory_epoch_ = 0;                  // Of the directory's record at the start.
+  std::optional<std::uint64_t> directory_lineage_id_;  // The same.
+  std::optional<ReplicatedRecord> record_;             // Set by the election.
+  std::uint64_t voters_revision_ = 1;  // The last that changed the voters, or the first.
   bool reaches_all_holders_ = true;
 };
 

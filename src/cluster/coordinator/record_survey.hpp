@@ -34,6 +34,9 @@ struct RecordQuery {
   std::uint64_t scenario_checksum = 0;
   std::string role;
   bool is_directory_lost = false;  // --resume in a directory that no voter has accepted a run of.
+  // The directory has discarded each run whose coordinators all had a lower epoch.
+  std::uint64_t discard_epoch = 0;
+  std::vector<std::string> directory_faults{};  // The injected ones.
 };
 
 // Decides which of the runs in the workers' records a coordinator continues. It does no I/O.

@@ -218,6 +218,8 @@ void RunDirectory::write_summary(report::RunStatus status, std::uint32_t worker_
   // After a failure the writer may hold part of a step, so the last record stays the valid one.
   if (status == report::RunStatus::kInterrupted) {
     save_record();
+  } else if (status == report::RunStatus::kFinished) {
+    store_.finalize_faults();
   }
   writer_->write_summary(
       status,

@@ -45,6 +45,7 @@ class RunDirectory {
   [[nodiscard]] const Scenario& get_scenario() const { return store_.get_scenario(); }
   [[nodiscard]] Scenario get_initial_scenario() const { return store_.get_initial_scenario(); }
   [[nodiscard]] const RunRecord& get_record() const { return record_; }
+  [[nodiscard]] std::uint64_t get_discard_time() const { return store_.get_record().discard_time; }
   [[nodiscard]] bool has_writer() const { return writer_.has_value(); }
   [[nodiscard]] const report::OutputWriter& get_writer() const { return *writer_; }
   [[nodiscard]] bool is_finished() const {

@@ -37,8 +37,13 @@ RecordQuery make_record_query(const RunDirectory& directory, const ReplicationOp
   if (const auto& faults = directory.get_scenario().control_faults; !faults.empty()) {
     checksum ^= compute_checksum(serialize_values(encode_faults(faults)));
   }
-  return {record.run_id, options.directory_id, checksum, options.role,
-          options.consensus.resumes && is_empty};
+  return {record.run_id,
+          options.directory_id,
+          checksum,
+          options.role,
+          options.consensus.resumes && is_empty,
+          options.role.empty() ? directory.get_discard_time() : 0,
+          encode_faults(record.injected_faults)};
 }
 
 // Makes the multiset `faults` its union with `other_faults`, by appending.

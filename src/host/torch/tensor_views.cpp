@@ -110,6 +110,10 @@ at::Tensor collapse_repeated_dimensions(const at::Tensor& tensor) {
 }
 
 void copy_result(const at::Tensor& destination, const at::Tensor& source) {
+  if (source.scalar_type() == at::kBool) {  // A strided copy would reduce a sum's bytes to 1.
+    copy_result(destination.view(at::kByte), source.view(at::kByte));
+    return;
+  }
   if (at::has_internal_overlap(destination) == at::MemOverlap::No) {
     destination.copy_(source);
     return;

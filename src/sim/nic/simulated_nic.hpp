@@ -325,10 +325,6 @@ class BasicSimulatedNic {
   }
 
   // Whether `payload`, from read_payload, stays unchanged for the life of the process.
-  [[nodiscard]] bool is_immutable(std::span<const std::byte> payload) const {
-    return workload::is_in_source_memory(payload.data());
-  }
-
   // kNever if the NIC is idle. A value in the past means now.
   [[nodiscard]] Picoseconds get_next_deadline() const {
     if (host_state_ == workload::HostState::kPaused) [[unlikely]] {

@@ -11,8 +11,6 @@ namespace spray::workload {
 // <= kMaxMtu. The result stays valid for the life of the process.
 std::span<const std::byte> read_source_memory(std::uint64_t source_address, std::uint32_t size);
 
-bool is_in_source_memory(const std::byte* pointer);
-
 // Whether `bytes` equal the source memory from `source_address` on.
 bool matches_source_memory(std::uint64_t source_address, std::span<const std::byte> bytes);
 

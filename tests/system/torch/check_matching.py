@@ -114,6 +114,12 @@ class ReductionTest(unittest.TestCase):
         dist.all_reduce(expected, group=gloo)
         check_equal(view_bytes(values), view_bytes(expected))
 
+    def test_boolean_sum_into_a_tensor_with_gaps(self) -> None:
+        values = torch.ones(3, 4, dtype=torch.bool)
+        values[1, 0] = False
+        dist.all_reduce(values[:, 0])
+        self.assertEqual(values[:, 0].tolist(), [True, False, True])
+
     def test_ranks_may_differ_in_their_layouts(self) -> None:
         for size, transposed_ranks in itertools.product((3, 700), ({0}, {1, 2}, {0, 1, 2})):
             inputs = stack_ranks(size, size)

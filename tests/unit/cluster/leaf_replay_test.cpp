@@ -109,7 +109,7 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
     plan.routing = plan_routing(std::ranges::max(leaf_owners) + 1, RoutingMode::kDirect);
     plan.replicas.clear();
     for (std::uint32_t rank = 0; rank < plan.routing.owner_count; ++rank) {
-      plan.replicas.push_back({rank, rank, rank, /*buffer_size=*/UINT64_MAX});
+      plan.replicas.push_back({rank, rank, rank, rank == 0 ? first_buffer_size : UINT64_MAX});
     }
   }
 
@@ -118,6 +118,7 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
     OwnerContext& context = contexts[rank];
     context.plan = std::make_shared<Plan>(plan);
     context.replica = plan.replicas[rank];
+    context.replica.buffer_size = UINT64_MAX;
     context.thread_count = 2;
     context.send_report = std::bind_front(&LeafReplayTest::handle_report, this);
     context.submit_parcels = [this](std::vector<Parcel> parcels) {
@@ -133,6 +134,11 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
     };
     context.extend_mirror = [this, rank](const MirrorSource& make_request) {
       if (std::optional<ExtendMirror> request = make_request()) {
+        for (const LoggedParcel& parcel : request->parcels) {
+          if (plan.get_mirror_rank(rank) == 0) {
+            mirrored_size += parcel.contents.size();
+          }
+        }
         peers[plan.get_mirror_rank(rank)].logs.serve_request(std::make_shared<NullChannel>(),
                                                              std::move(*request));
       }
@@ -211,6 +217,8 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
   Plan plan;
   std::map<std::uint32_t, std::string> expected_rows;
   std::uint64_t input_buffer_size = UINT64_MAX;  // Of rank 0, for its ReplayInputs only.
+  std::uint64_t first_buffer_size = UINT64_MAX;  // Of rank 0, for its mirror only.
+  std::uint64_t mirrored_size = 0;               // In the messages to rank 0.
   bool expects_divergence = false;
 
   // These belong to the running epoch.
@@ -246,6 +254,16 @@ TEST_P(LeafReplayTest, TheRoundsWhoseInputExceedsAnOwnersBufferRunAtTheBarrier) 
   EXPECT_GT(epoch.skipped_round_counts[0], 0);
   EXPECT_LT(epoch.skipped_round_counts[0], kStopRound - 1);
   expect_undisturbed_rows(epoch, epoch.skipped_round_counts[0]);
+}
+
+TEST_P(LeafReplayTest, AMirrorStaysWithinHalfOfItsHoldersBuffer) {
+  mirrored_size = 0;
+  run_epoch({0, 1, 2, 3, 3, 3, 3, 3}, {}, kStopRound);
+  ASSERT_GT(mirrored_size, 0);
+  first_buffer_size = std::exchange(mirrored_size, 0);
+  run_epoch({0, 1, 2, 3, 3, 3, 3, 3}, {}, kStopRound);
+  EXPECT_GT(mirrored_size, 0);
+  EXPECT_LE(mirrored_size, first_buffer_size / 2);
 }
 
 TEST_P(LeafReplayTest, WithoutTheMirrorAllRoundsRunAtTheBarrier) {

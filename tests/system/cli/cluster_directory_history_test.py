@@ -1,0 +1,66 @@
+"""A coordinator resumes a directory that has a history which its workers have not seen."""
+
+import shutil
+import signal
+
+import cluster_run_selection_test
+from cluster_takeover_test import FAULT
+
+OUTPUT = "--output=machine0/out"
+
+
+class SlowDirectoryHistoryTest(cluster_run_selection_test.SelectionTestCase):
+    def start_run_without_workers(self) -> None:
+        """Starts without --resume, and stops before the election."""
+        options = OUTPUT, "--overwrite", f"--listen={self.address}", "--expect-workers=1"
+        coordinator = self.start_spray("run", "job.toml", *options)
+        coordinator.wait_for_log("listening at")
+        coordinator.kill_process()
+
+    def test_a_run_stays_discarded_if_its_successor_stops_before_the_election(self) -> None:
+        self.kill_processes(self.start_faulty_run((0,)))
+        self.start_run_without_workers()
+
+        self.finish_run(self.start_run(0, (0,)))
+
+        self.assert_fault_count(0, 0)
+
+    def test_such_a_start_does_not_discard_a_later_run(self) -> None:
+        self.start_run_without_workers()
+        (self.directory / "machine0").rename(self.directory / "machine1")
+        self.kill_processes(self.start_faulty_run((0,)))
+        shutil.rmtree(self.directory / "machine0")
+        (self.directory / "machine1").rename(self.directory / "machine0")
+
+        self.finish_run(self.start_run(0, (0,)))
+
+        self.assert_fault_count(0, 1)
+
+    def test_a_backup_of_the_visible_files_gets_the_later_faults(self) -> None:
+        self.kill_processes(self.start_faulty_run((0,)))
+        source, backup = self.directory / "machine0", self.directory / "backup"
+        shutil.copytree(source, backup, ignore=shutil.ignore_patterns(".*"))
+        self.kill_processes(self.start_faulty_run((0,)))
+        shutil.rmtree(source)
+        backup.rename(source)
+
+        self.finish_run(self.start_run(0, (0,)))
+
+        self.assert_fault_count(0, 2)
+        self.assertNotIn("Unfinished", self.read_file("machine0/out/scenario.toml"))
+
+    def test_the_seal_of_a_copy_removes_no_fault_that_local_workers_confirmed(self) -> None:
+        self.kill_processes(self.start_run(0, (0,)))
+        shutil.copytree(self.directory / "machine0", self.directory / "machine1")
+        coordinator = self.start_spray(
+            "run", "job.toml", "--output=machine1/out", "--resume", "--workers=1", "--threads=1"
+        )
+        coordinator.wait_for_log("epoch 1 starts")
+        self.run_spray("inject", "machine1/out", *FAULT, "spine=1")
+        coordinator.send_signal(signal.SIGINT)
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+        self.finish_run(self.start_faulty_run((0,)))
+
+        self.finish_run(self.start_run(1, (0,)))
+
+        self.assert_fault_count(1, 2)
