@@ -31,6 +31,16 @@ std::uint64_t compute_directory_id(const std::filesystem::path& directory) {
   return compute_checksum(serialize_values(path.filename().string()));
 }
 
+// A lock shows a worker, not its coordinator. That cannot continue once most voters have left it.
+bool RecordSurvey::Run::is_live_elsewhere() const {
+  const std::vector<std::uint64_t>& voter_ids = get_newest().voter_ids;
+  const auto unlocked_count = std::ranges::count_if(voter_locks, [&](const auto& entry) {
+    return !entry.second && std::ranges::binary_search(voter_ids, entry.first);
+  });
+  return waiting_worker_ids.empty() && 2 * unlocked_count <= std::ssize(voter_ids) &&
+         std::ranges::any_of(voter_locks, [](const auto& entry) { return entry.second; });
+}
+
 RecordSurvey::RecordSurvey(RecordQuery query)
     : query_(std::move(query)), copy_key_{query_.run_id, generate_id()} {}
 
@@ -38,7 +48,7 @@ void RecordSurvey::add_worker(std::uint64_t worker_id, std::span<const RecordCop
   worker_ids_.insert(worker_id);
   std::set<RecordKey> own_address_keys;
   std::set<RecordKey> other_address_keys;
-  for (const auto& [record, source] : copies) {
+  for (const auto& [record, source, voter_ids] : copies) {
     if (record.role != query_.role || (record.key.run_id != query_.run_id &&
                                        record.scenario_checksum != query_.scenario_checksum)) {
       continue;
@@ -49,7 +59,9 @@ void RecordSurvey::add_worker(std::uint64_t worker_id, std::span<const RecordCop
     (has_own_address ? own_address_keys : other_address_keys).insert(record.key);
     run.holder_ids.insert(worker_id);
     run.has_own_address |= has_own_address;
-    run.is_locked |= source == RecordSource::kOtherRun;
+    for (const std::uint64_t voter_id : voter_ids) {
+      run.voter_locks[voter_id] = source == RecordSource::kOtherRun;
+    }
     if (source == RecordSource::kMemory) {
       run.waiting_worker_ids.insert(worker_id);
     }

@@ -95,14 +95,15 @@ class RecordSurvey {
     bool has_own_address = false;  // A holder got it with its present --join.
     // The runs of this --join in the state directories that have it from another.
     std::set<RecordKey> neighbor_keys;
-    bool is_locked = false;  // By a worker with another --join.
+    // By voter id: whether a worker with another --join had locked its file at the latest offer.
+    std::map<std::uint64_t, bool> voter_locks;
 
     [[nodiscard]] const ReplicatedRecord& get_newest() const { return records.begin()->second; }
     // Unrelated runs of one scenario may share a state directory.
     [[nodiscard]] bool is_match() const {
       return has_directory_name || !waiting_worker_ids.empty();
     }
-    [[nodiscard]] bool is_live_elsewhere() const { return is_locked && waiting_worker_ids.empty(); }
+    [[nodiscard]] bool is_live_elsewhere() const;
   };
 
   [[nodiscard]] bool is_concurrent(const Run& run) const;

@@ -31,10 +31,11 @@ enum class RecordSource : std::uint8_t {
 struct RecordCopy {
   ReplicatedRecord record;
   RecordSource source = RecordSource::kDisk;
+  std::vector<std::uint64_t> voter_ids{};  // Of the files that have this version and source.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(record, source);
+    archive(record, source, voter_ids);
   }
 };
 

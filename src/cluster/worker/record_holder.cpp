@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <set>
+#include <map>
 
 #include "net/channel/log.hpp"
 
@@ -19,9 +19,9 @@ RecordHolder::RecordHolder(const std::filesystem::path& state_directory, ImageSe
 
 std::vector<RecordCopy> RecordHolder::offer_records() const {
   std::vector<RecordCopy> copies;
-  std::set<std::tuple<RecordKey, RecordVersion, RecordSource>> offers;
+  std::map<std::tuple<RecordKey, RecordVersion, RecordSource>, std::size_t> copy_indices;
   for (const auto& [key, record] : received_records_) {
-    offers.emplace(key, record.version, RecordSource::kDisk);
+    copy_indices[{key, record.version, RecordSource::kDisk}] = copies.size();
     copies.push_back({record, RecordSource::kMemory});
   }
   for (RecordFile& file : store_.read_files()) {
@@ -31,9 +31,17 @@ std::vector<RecordCopy> RecordHolder::offer_records() const {
     if (checksum != 0 && checksum != join_checksum_) {
       source = file.is_locked ? RecordSource::kOtherRun : RecordSource::kOtherAddress;
     }
-    if (record.version != RecordVersion{} &&
-        offers.emplace(record.key, record.version, source).second) {
+    if (record.version == RecordVersion{}) {
+      continue;
+    }
+    const auto [entry, is_new] =
+        copy_indices.try_emplace({record.key, record.version, source}, copies.size());
+    if (is_new) {
       copies.push_back({std::move(record), source});
+    }
+    // A copied file says nothing about the voter whose id it has.
+    if (file.is_original || source == RecordSource::kOtherRun) {
+      copies[entry->second].voter_ids.push_back(file.state.voter_id);
     }
   }
   return copies;

@@ -205,7 +205,8 @@ void ThreadMonitor::run_thread() {
 }
 
 ThreadMonitor::Activity ThreadMonitor::scan_threads() {
-  std::set<pid_t> thread_ids = list_thread_ids();
+  const std::set<pid_t> listed_ids = list_thread_ids();
+  std::set<pid_t> thread_ids = listed_ids;
   const std::lock_guard lock(records_mutex_);
   // The list lacks a thread that has started since, and can skip one while another exits.
   std::erase_if(records_, [&](const auto& entry) {
@@ -228,6 +229,10 @@ ThreadMonitor::Activity ThreadMonitor::scan_threads() {
          ++id) {
       activity = std::max(activity, read_activity(*id));
     }
+  }
+  // A thread can also start another, and wait for it.
+  if (activity != Activity::kRunning && list_thread_ids() != listed_ids) {
+    return Activity::kRunning;
   }
   return activity;
 }

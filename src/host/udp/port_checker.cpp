@@ -23,8 +23,7 @@ PortState PortChecker::check_ports(NicId id) {
     checks = {peer.last_packet_time, checks.silence_number + 1};
   }
   receive_refusals();
-  const bool has_answered = peer.last_packet_time != WallTime::min();
-  const bool has_one_plane = is_rate_limited(peer) && (peer.reached_plane || !has_answered);
+  const bool has_one_plane = is_rate_limited(peer);
   const std::uint32_t plane = peer.reached_plane.value_or(0) % peer.known_plane_count;
   if ((!has_one_plane || check_planes(peer, PlaneMask{1} << plane)) &&
       ((has_one_plane && is_liveness_port_closed(id, plane)) ||

@@ -21,8 +21,9 @@ enum class PortState : std::uint8_t {
 //
 // A firewall can refuse one port of a live peer, so all must refuse. Beyond loopback, however, a
 // kernel sends a host about one ICMP error a second, for all of its endpoints together. The refusal
-// of the port that took the latest acknowledged data (the first plane's, if the peer has never sent
-// a packet) is therefore enough there, provided that the peer's liveness port is closed too.
+// of the port that took the latest acknowledged data (the first plane's, if the peer has
+// acknowledged none) is therefore enough there, provided that the peer's liveness port is closed
+// too.
 //
 // The checks leave from sockets of their own. With IP_RECVERR on a plane's socket, each error about
 // one peer would fail the next send to any other.

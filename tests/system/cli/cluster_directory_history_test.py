@@ -4,9 +4,11 @@ import shutil
 import signal
 
 import cluster_run_selection_test
+from cli_testing import wait_until
 from cluster_takeover_test import FAULT
 
 OUTPUT = "--output=machine0/out"
+TOKEN = "--token-file=token"
 
 
 class SlowDirectoryHistoryTest(cluster_run_selection_test.SelectionTestCase):
@@ -48,6 +50,20 @@ class SlowDirectoryHistoryTest(cluster_run_selection_test.SelectionTestCase):
 
         self.assert_fault_count(0, 2)
         self.assertNotIn("Unfinished", self.read_file("machine0/out/scenario.toml"))
+
+    def test_workers_of_one_machine_get_a_further_address_in_turn(self) -> None:
+        lost_coordinator, *workers = self.start_faulty_run((0, 0))
+        self.destroy_machine(0, lost_coordinator)
+        processes = [self.start_machine(1, 2)]
+        for index, worker in enumerate(workers):
+            worker.kill_process()
+            processes.append(self.start_joined_worker(0))
+            if index == 0:
+                wait_until(lambda: "workers: 1" in self.run_spray("status", self.addresses[1], TOKEN))
+
+        self.finish_run(processes)
+
+        self.assert_fault_count(1, 1)
 
     def test_the_seal_of_a_copy_removes_no_fault_that_local_workers_confirmed(self) -> None:
         self.kill_processes(self.start_run(0, (0,)))

@@ -222,13 +222,32 @@ class SlowKnownIssueRejectedPortTest(RejectedPortTestCase):
 
 
 class SlowEndedPeerTest(NamespaceTestCase):
-    def test_one_refusal_is_enough(self) -> None:
+    def admit_one_refusal(self, add_rule: Callable[[str], object]) -> None:
         """A host's endpoints share about one ICMP error a second."""
         is_port_check = "@th,416,8 8"  # After the ICMP, IP and UDP headers and the envelope.
-        self.client.add_filter_rule(
-            f"ip protocol icmp {is_port_check} limit rate 1/day burst 1 packets accept"
+        add_rule(f"ip protocol icmp {is_port_check} limit rate 1/day burst 1 packets accept")
+        add_rule("ip protocol icmp drop")
+
+    def test_one_refusal_is_enough_for_a_peer_that_has_acknowledged_nothing(self) -> None:
+        self.admit_one_refusal(self.server.add_filter_rule)
+        self.client.add_filter_rule("udp length > 1000 counter drop")  # The server's reply.
+        self.client.add_filter_rule("ip protocol udp drop")
+        address = f"{self.server.get_address()}:7471"
+        variables = {"SPRAY_TIMEOUT_MS": "900000"}
+        server_process = self.server.start_program(
+            PROGRAM, "perf", "--listen", address, variables=variables
         )
-        self.client.add_filter_rule("ip protocol icmp drop")
+        client_process = self.client.start_program(
+            PROGRAM, "perf", "latency", "--connect", address, "--size=1024", variables=variables
+        )
+        self.wait_until(lambda: "packets 0 " not in self.client.run_tool("nft list ruleset"))
+        client_process.kill()
+        self.client.run_tool("nft flush ruleset")
+
+        self.assertIn("failed: timeout", self.wait_for_exit(server_process, expected_status=1))
+
+    def test_one_refusal_is_enough(self) -> None:
+        self.admit_one_refusal(self.client.add_filter_rule)
         server_process = self.start_perf_server()
         options = ("--size=1MiB", "--duration=100s")
         client_process = self.start_perf_client(*options, timeout_ms=900_000)

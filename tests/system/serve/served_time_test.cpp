@@ -222,5 +222,26 @@ TEST(ServedTimeTest, SlowCountsNoComputationAfterHandoff) {
   EXPECT_LE(std::ranges::max(durations), std::ranges::min(durations) + 4us);
 }
 
+TEST(ServedTimeTest, SlowCountsNoComputationInNewThread) {
+  const ServeProcess cluster(
+      "[job]\nsteps = 1000\nstep_period = '1us'\n"
+      "[[traffic]]\npattern = 'permutation'\nhosts = '1-2'\nsize = '1GiB'\n",
+      {"--workers=1"});
+  Host host(0, cluster.make_options("0"));
+  measure_writes(host, host, 0, 1);
+
+  std::vector<std::chrono::nanoseconds> durations;
+  for (int index = 0; index < 300; ++index) {
+    const std::chrono::nanoseconds start_time = host.endpoint.get_time();
+    std::thread([] {
+      while (cluster::read_clock_seconds(CLOCK_THREAD_CPUTIME_ID) < 1e-3) {
+      }
+    }).join();
+    measure_writes(host, host, 0, 1);
+    durations.push_back(host.endpoint.get_time() - start_time);
+  }
+  EXPECT_LE(std::ranges::max(durations), std::ranges::min(durations) + 4us);
+}
+
 }  // namespace
 }  // namespace spray::test

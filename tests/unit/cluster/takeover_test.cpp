@@ -60,9 +60,19 @@ TEST_F(RecordSurveyTest, AnEndOutdatesItsRunAndThoseThatItSuperseded) {
 
 TEST_F(RecordSurveyTest, ARunWithLiveWorkersElsewhereIsNotTakenOver) {
   add_worker({{make_record(1, 10)}});
-  add_worker({{make_record(1, 10), RecordSource::kOtherRun}});
+  add_worker({{make_record(1, 10), RecordSource::kOtherRun, {7}}});
   EXPECT_EQ(select_run_id(), 99);
   EXPECT_THAT(survey.list_concurrent_keys(), ElementsAre(kKey));
+}
+
+TEST_F(RecordSurveyTest, ARunIsNotLiveOnceMostVotersHaveLeftIt) {
+  ReplicatedRecord record = make_record(1, 10);
+  record.voter_ids = {1, 3, 5, 7, 9};
+  add_worker({{record, RecordSource::kOtherAddress, {1}}, {record, RecordSource::kOtherRun, {3}}});
+  add_worker({{record, RecordSource::kOtherAddress, {5}}, {record, RecordSource::kOtherRun, {7}}});
+  EXPECT_EQ(select_run_id(), 99);
+  add_worker({{record, RecordSource::kOtherAddress, {1, 3}}});
+  EXPECT_EQ(select_run_id(), 1);
 }
 
 TEST_F(RecordSurveyTest, ANeighborInTheSameStateDirectoryIsNotTakenOver) {

@@ -1,0 +1,19 @@
+# A rolling change of `--join` lost the confirmed faults
+
+Found by an independent test.
+
+## Symptom
+
+The coordinator's machine was lost. Workers that share a state directory were restarted in turn with the replacement's address. It started a new run, and exited 0 without the fault. 0.4.0 recovers it.
+
+## Cause
+
+The first worker reported its neighbor's lock, so the run counted as live elsewhere. Nothing cleared that when the neighbor joined too.
+
+## Fix
+
+An offer names the voters of its files, and the survey keeps each voter's latest state. A run is live elsewhere only while some voter is locked, and most are not known to be unlocked.
+
+## Test
+
+`test_workers_of_one_machine_get_a_further_address_in_turn` in tests/system/cli/cluster_directory_history_test.py, and `RecordSurveyTest.ARunIsNotLiveOnceMostVotersHaveLeftIt`.
