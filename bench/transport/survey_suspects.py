@@ -4,7 +4,8 @@
 A confirmed row is right if it names a fault, partial if it names only a link or switch inside a
 faulty component, and otherwise healthy. A fault is listed if any row names it. One that loses
 packets counts only if it destroyed at least 5 data packets; every slow or delayed one counts.
-Seeds from 10^12 on have several pods. Those from 10^11 on, modulo 10^12, have many steps or faults.
+Seeds from 10^12 on have several pods. Modulo 10^12, those from 10^11 on have many steps or faults,
+and those from 2 * 10^11 on have stopped hosts, short outages in long runs, or a worn fabric.
 """
 
 import csv

@@ -11,7 +11,7 @@ Table = dict[str, Any]
 KINDS = ("down", "flap", "drop", "corrupt", "degrade", "delay")
 TARGETS = ("fabric-link",) * 4 + ("nic-link",) * 3 + ("spine", "leaf")
 FIRST_POD_SEED = 10**12
-FIRST_LARGE_SEED = 10**11  # Modulo FIRST_POD_SEED.
+FAMILY_SET_SEED_COUNT = 10**11  # Each of FAMILY_SETS has this many seeds, modulo FIRST_POD_SEED.
 # The NICs of a fabric and of one of its leaves.
 SHAPES = ((24, 8), (32, 8), (32, 8), (32, 16), (24, 4), (48, 8), (48, 16), (64, 16))
 
@@ -359,6 +359,44 @@ def draw_dead_link_share(scenario: Scenario) -> None:
         scenario.fault.append(scenario.draw_fault("plane", ("drop",), 0, plane=1, probability=0.01))
 
 
+def draw_stopped_hosts(scenario: Scenario) -> None:
+    """A quarter to all but one of the hosts pause or crash together."""
+    choose = scenario.generator.choice
+    choose((scenario.add_any_traffic, scenario.add_any_traffic, scenario.add_short_writes))()
+    scenario.transport["timeout"] = "2ms"
+    host_count = scenario.fabric["hosts"]
+    keys = {"count": choose(range(host_count // 4, host_count)), "duration": choose(("50us", "200us", "1ms"))}
+    scenario.fault.append(scenario.draw_fault("host", ("pause", "crash"), choose(range(15)), **keys))
+
+
+def draw_sampled_outage(scenario: Scenario) -> None:
+    """An outage or loss of 2 to 100 us in 1 to 3 switches or planes, in a run with sampled logs."""
+    choose = scenario.generator.choice
+    scenario.add_even_traffic(60)
+    step_count = choose((3, 6)) * 10**9 // (scenario.compute_size(60) * scenario.get_nic_count()) + 1
+    scenario.job.update(steps=step_count, step_period="10ms")
+    start_us = 10_000 * choose(range(step_count)) + 5 + choose(range(scenario.estimate_duration_us(60) // 2))
+    keys = {"count": min(choose((1, 1, 2, 3)), scenario.fabric["planes"] - 1), "duration": f"{choose((2, 5, 20, 100))}us"}
+    scenario.fault.append(scenario.draw_fault(choose(("plane", "leaf", "spine")), ("down", "down", "drop"), start_us, **keys))
+
+
+def draw_field_faults(scenario: Scenario) -> None:
+    """As meridian-field.toml on 512 NICs: 0.5% to 16% of the links are dead, beside other faults."""
+    choose = scenario.generator.choice
+    leaf_size = choose((16, 32, 64))
+    fabric = scenario.fabric
+    fabric.update(hosts=512 // fabric["nics_per_host"], nics_per_leaf=leaf_size, spines=leaf_size)
+    scenario.transport["path_label"] = "source-route"
+    scenario.traffic += [
+        {"pattern": "all-to-all", "size": choose(("64KiB", "128KiB")), "group_size": 64, "placement": "random", "jitter": "20us"},
+        {"pattern": "ring", "size": "2MiB", "placement": "random", "jitter": "20us"},
+    ]
+    count = int(choose((0.005, 0.02, 0.08, 0.16)) * 512 * fabric["planes"])
+    scenario.fault.append(scenario.draw_fault("fabric-link", ("down",), 0, count=count))
+    scenario.fault.append(scenario.draw_fault("fabric-link", ("drop",), 0, count=4, probability=0.02))
+    scenario.add_lasting_faults(choose(range(4)), 100)
+
+
 Family = tuple[str, Callable[[Scenario], None]]
 
 LARGE_FAMILIES: Sequence[Family] = (
@@ -378,6 +416,12 @@ FAMILIES: Sequence[Family] = (
     ("delays", draw_delays),
     ("many-links", draw_many_dead_links),
 )
+COMMON_FAULT_FAMILIES: Sequence[Family] = (
+    *[("stopped", draw_stopped_hosts)] * 5,
+    *[("short-outage", draw_sampled_outage)] * 2,
+    ("field", draw_field_faults),
+)
+FAMILY_SETS = (FAMILIES, LARGE_FAMILIES, COMMON_FAULT_FAMILIES)
 
 
 def add_pods(scenario: Scenario) -> None:
@@ -397,7 +441,7 @@ def add_pods(scenario: Scenario) -> None:
 
 
 def get_family(seed: int) -> Family:
-    families = LARGE_FAMILIES if seed % FIRST_POD_SEED >= FIRST_LARGE_SEED else FAMILIES
+    families = FAMILY_SETS[min(seed % FIRST_POD_SEED // FAMILY_SET_SEED_COUNT, len(FAMILY_SETS) - 1)]
     return families[seed % len(families)]
 
 

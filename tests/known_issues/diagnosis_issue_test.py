@@ -18,11 +18,9 @@ class KnownIssueSuspectsTest(DiagnosisTestCase):
 
 class KnownIssueConfirmedSuspectsTest(SuspectsScaleTestCase):
     @unittest.expectedFailure
-    def test_brief_outage_in_a_sampled_run_reads_as_down(self) -> None:
-        self.run_scenario("""
-            fabric = {hosts=8, nics_per_leaf=16}
-            job = {steps=40}
-            traffic = [{pattern="ring", size="2MB", placement="random"}]
-            fault = [{target="leaf", kind="down", count=3, at="3.00001s", duration="2us", silent=true}]""")
-        rows = [row for row in self.read_rows("last/suspects.csv") if row["status"] == "confirmed"]
-        self.assertEqual({row["symptom"] for row in rows}, {"down"})
+    def test_dead_links_from_all_leaves_of_a_pod_do_not_confirm_their_spine(self) -> None:
+        faulty, _, confirmed = self.run_scenario("""
+            fabric = {hosts=32, nics_per_host=1, nics_per_leaf=8, planes=2, pods=2, cores=2}
+            traffic = [{pattern="all-to-all", size="128KiB"}]
+            fault = [{target="fabric-link", kind="down", plane=0, leaf="0-1", spine=1, silent=true}]""")
+        self.assertLessEqual(confirmed, faulty)

@@ -111,6 +111,13 @@ class ComponentIndex {
     return static_cast<LinkTier>(std::min(index, kMaxLinkCount - 1 - index));
   }
   [[nodiscard]] Component get_component(ComponentId id) const;
+  // Twice the index of its site's kind, plus 1 if it spans the planes.
+  static constexpr std::size_t kKindCount = 16;
+  [[nodiscard]] std::size_t get_kind(ComponentId id) const {
+    const auto count =
+        std::ranges::count_if(first_ids_, [id](ComponentId first) { return first <= id; });
+    return 2 * (count - 1) + (spans_planes(id) ? 1 : 0);
+  }
   // How many components are of the same kind.
   [[nodiscard]] double count_peers(ComponentId id) const {
     return peer_counts_[get_kind(id)].count;
@@ -211,19 +218,11 @@ class ComponentIndex {
 
  private:
   static constexpr SiteId kFirstSpine = 1;
-  static constexpr std::size_t kSiteKindCount = 8;
 
   struct PeerCount {
     double count;
     double log_count;
   };
-
-  // Twice the index of its site's kind, plus 1 if it spans the planes.
-  [[nodiscard]] std::size_t get_kind(ComponentId id) const {
-    const auto count =
-        std::ranges::count_if(first_ids_, [id](ComponentId first) { return first <= id; });
-    return 2 * (count - 1) + (spans_planes(id) ? 1 : 0);
-  }
 
   [[nodiscard]] static std::uint32_t get_spine_index(const Route& route) {
     return route.spine == kNoSpine ? 0 : route.spine;
@@ -257,8 +256,8 @@ class ComponentIndex {
   SiteId first_nic_;
   SiteId first_host_;
   std::uint32_t site_count_;
-  std::array<ComponentId, kSiteKindCount> first_ids_{};      // Of each kind of site.
-  std::array<PeerCount, 2 * kSiteKindCount> peer_counts_{};  // By get_kind.
+  std::array<ComponentId, kKindCount / 2> first_ids_{};  // Of each kind of site.
+  std::array<PeerCount, kKindCount> peer_counts_{};      // By get_kind.
 };
 
 }  // namespace spray::suspects

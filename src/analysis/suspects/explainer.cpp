@@ -54,19 +54,12 @@ const Hypothesis& get_largest_hypothesis(std::span<const Hypothesis> hypotheses)
                                    [](const Hypothesis& entry) { return entry.events.size(); });
 }
 
-double compute_component_cost(const ComponentIndex& components, ComponentId component) {
-  // The switches of one index fail together less often than one does.
-  constexpr double kSwitchSetCost = 3.0;
-  return components.get_log_peer_count(component) +
-         (components.is_switch_set(component) ? kSwitchSetCost : 0.0);
-}
-
 bool Explainer::is_in_model(ComponentId component) const {
   return component != removed_component && are_in_model[component];
 }
 
 double Explainer::compute_added_cost(ComponentId component) const {
-  return is_in_model(component) ? 0.0 : compute_component_cost(table.get_components(), component);
+  return is_in_model(component) ? 0.0 : likelihood.compute_component_cost(component);
 }
 
 Likelihood::Fit Explainer::fit_component(ComponentId component,

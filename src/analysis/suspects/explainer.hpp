@@ -22,8 +22,6 @@ std::vector<EventId> list_events(const Model& model, std::span<const ComponentId
 std::size_t count_events(const Model& model, std::span<const ComponentId> components);
 // The one with the most events. Requires at least one.
 const Hypothesis& get_largest_hypothesis(std::span<const Hypothesis> hypotheses);
-// What a model pays to have the component: the choice of one among those of its kind.
-double compute_component_cost(const ComponentIndex& components, ComponentId component);
 
 // Of some events, given the rest of a likelihood.
 struct Explanation {
@@ -62,7 +60,7 @@ struct Explainer {
   class GroupQueue;
 
   [[nodiscard]] bool is_in_model(ComponentId component) const;
-  // As compute_component_cost, but 0 if the model has it.
+  // As Likelihood::compute_component_cost, but 0 if the model has it.
   [[nodiscard]] double compute_added_cost(ComponentId component) const;
   // Its gain is less compute_added_cost.
   [[nodiscard]] Likelihood::Fit fit_group(const ComponentEvents& group) const;

@@ -132,6 +132,14 @@ Likelihood::Restorer::~Restorer() {
   }
 }
 
+double Likelihood::compute_component_cost(ComponentId component) const {
+  // The switches of one index fail together less often than one does.
+  constexpr double kSwitchSetCost = 3.0;
+  const ComponentIndex& components = table_.get_components();
+  return components.get_log_peer_count(component) - discounts_.at(components.get_kind(component)) +
+         (components.is_switch_set(component) ? kSwitchSetCost : 0.0);
+}
+
 void Likelihood::set_survival(EventId id, double survival) {
   const double background = background_[table_.get_signal(id)];
   const auto probability =

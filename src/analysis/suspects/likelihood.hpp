@@ -63,6 +63,13 @@ class Likelihood {
     std::vector<std::pair<EventId, double>> survivals_;
   };
 
+  // What a model pays to have the component: the choice of one among those of its kind.
+  [[nodiscard]] double compute_component_cost(ComponentId component) const;
+  // By ComponentIndex::get_kind, what is subtracted from that.
+  using Discounts = std::array<double, ComponentIndex::kKindCount>;
+  [[nodiscard]] const Discounts& get_discounts() const { return discounts_; }
+  void set_discounts(const Discounts& discounts) { discounts_ = discounts; }
+
   // These return the change of the score.
   double add_hypothesis(const Hypothesis& hypothesis);
   double remove_hypothesis(const Hypothesis& hypothesis);
@@ -130,6 +137,7 @@ class Likelihood {
 
   const ObservationTable& table_;
   std::shared_ptr<ThreadBudget> threads_;
+  Discounts discounts_{};
   BySignal<double> background_{};   // The probability of a signal that has no cause in the model.
   std::vector<EventState> states_;  // By event.
   // Direct-mapped, and shared by the copies. The key is a hash of all the fit's inputs, so no

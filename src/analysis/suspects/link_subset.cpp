@@ -19,6 +19,7 @@ constexpr double kSubsetShape = 1.3;
 // By depth. Several NICs, or links of a plane, fail together more often than those of one switch.
 constexpr std::array kMinUniformScores{2.0, -0.5};
 constexpr std::size_t kMinMemberEventCount = 3;
+constexpr double kMaxExplainedSurvival = 0.1;
 
 // The negative binomial log likelihood of `count`, without the terms that `shape` does not affect.
 double compute_score(std::size_t count, double expected_count, double shape) {
@@ -45,6 +46,7 @@ struct PairCounts {
 
 // By the two of the ascending `links` that a route crosses, during the largest of `hypotheses`.
 std::map<LinkPair, PairCounts> count_pairs(const ObservationTable& table,
+                                           const Likelihood& likelihood,
                                            std::span<const Hypothesis> hypotheses,
                                            std::span<const SiteId> links) {
   const ComponentIndex& components = table.get_components();
@@ -56,20 +58,36 @@ std::map<LinkPair, PairCounts> count_pairs(const ObservationTable& table,
     return std::minmax(own_links[0], own_links[1]);
   };
   std::map<LinkPair, PairCounts> pairs;
-  for (const EventId id : list_events(hypotheses)) {
-    ++pairs[get_pair(table.get_events()[id].route)].events;
-  }
   for (const Route& route : table.list_unaffected_routes(
            hypothesis.population, hypothesis.intervals.front().begin + table.get_flight_time(),
            hypothesis.intervals.back().end - table.get_flight_time())) {
     ++pairs[get_pair(route)].unaffected;
   }
+  for (const EventId id : list_events(hypotheses)) {
+    // A pair that works has the events of other faults on its routes, such as another pod's.
+    PairCounts& counts = pairs[get_pair(table.get_events()[id].route)];
+    if (counts.unaffected == 0 || likelihood.get_survival(id) > kMaxExplainedSurvival) {
+      ++counts.events;
+    }
+  }
   return pairs;
+}
+
+// The events that `hypothesis` predicts for each unaffected packet in the logs, and the score of
+// their absence. For a reported signal, that packet stands for a random number of others.
+std::pair<double, double> weigh_logged_packet(const ObservationTable& table,
+                                              const Hypothesis& hypothesis) {
+  if (!table.is_estimated(hypothesis.population.signal)) {
+    return {hypothesis.probability, -compute_log(1 - hypothesis.probability)};
+  }
+  const double event_ratio = hypothesis.probability * table.get_logging_period();
+  return {event_ratio, compute_log(1 + event_ratio)};
 }
 
 }  // namespace
 
 std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
+                                                 const Likelihood& likelihood,
                                                  std::span<const Hypothesis> hypotheses) {
   constexpr std::size_t kMaxStartCount = 16;
   constexpr double kMaxStrayShare = 0.1;  // Of the events that the spine's rate would give a pair.
@@ -81,13 +99,14 @@ std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
       components.spans_planes(component)) {
     return std::nullopt;
   }
+  const auto [event_ratio, unaffected_score] = weigh_logged_packet(table, hypothesis);
   std::vector<SiteId> links = components.list_inner_links(components.get_site(component));
-  const std::map<LinkPair, PairCounts> pairs = count_pairs(table, hypotheses, links);
+  const std::map<LinkPair, PairCounts> pairs = count_pairs(table, likelihood, hypotheses, links);
   std::map<SiteId, std::vector<SiteId>>
       affected_partners;                 // The other links of its affected pairs.
   std::map<SiteId, double> link_counts;  // Of the unaffected packets of the other pairs.
   for (const auto& [pair, counts] : pairs) {
-    if (counts.events > kMaxStrayShare * hypothesis.probability * counts.unaffected) {
+    if (counts.events > kMaxStrayShare * event_ratio * counts.unaffected) {
       affected_partners[pair.first].push_back(pair.second);
       affected_partners[pair.second].push_back(pair.first);
     } else {
@@ -122,7 +141,7 @@ std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
     double score = -compute_log_binomial(links.size(), healthy_links.size());
     for (const auto& [pair, counts] : pairs) {
       if (healthy_links.contains(pair.first) && healthy_links.contains(pair.second)) {
-        score -= counts.unaffected * compute_log(1 - hypothesis.probability);
+        score += counts.unaffected * unaffected_score;
       }
     }
     if (healthy_links.size() > 1 && score > best_score) {

@@ -23,8 +23,10 @@ struct CoveringLinks {
 
 // A route crosses two links of a spine, so a part of its links can be on the routes of all its
 // events. Returns those links if they explain `hypotheses` about as well as the spine, or better.
-// That excludes all links but one, which no route can tell from the spine.
+// That excludes all links but one, which no route can tell from the spine. `likelihood` lacks
+// `hypotheses`.
 std::optional<CoveringLinks> find_covering_links(const ObservationTable& table,
+                                                 const Likelihood& likelihood,
                                                  std::span<const Hypothesis> hypotheses);
 
 }  // namespace spray::suspects

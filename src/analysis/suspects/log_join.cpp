@@ -151,6 +151,11 @@ class PacketClassifier {
     for (const auto& [leaf, leaf_evidence] : evidence) {
       end_time_ = std::min(end_time_, leaf_evidence.end_time);
     }
+    unlogged_control_time_ =
+        get_serialization_time(scenario.fabric.get_min_rate(),
+                               static_cast<std::uint32_t>(std::min<double>(
+                                   kMinLoggedHeaderCount * kHeaderSize * (periods_.control - 1),
+                                   scenario.fabric.control_buffer_size)));
     const DurationRange& latency = scenario.hardware.nic_latency;
     timing_error_ =
         static_cast<double>((latency.max - latency.min + get_entry_error(scenario)).count());
@@ -330,12 +335,15 @@ class PacketClassifier {
     if (arrival.time == kNever) {
       const Picoseconds deadline = passage_time + scenario_.hardware.get_max_hop_delay() +
                                    scenario_.fabric.get_unloaded_round_trip();
-      // A full queue of headers can be absent from a sparse log.
-      const bool is_sparse =
-          periods_.data > 1 && kMinLoggedHeaderCount * kHeaderSize * periods_.data >
-                                   scenario_.fabric.control_buffer_size;
-      if (packet.may_overflow || (is_sparse && packet.packet_class != PacketClass::kControl &&
-                                  congestion == Congestion::kOverflow)) {
+      // A full queue of headers or control packets can be absent from a sparse log.
+      const double period =
+          packet.packet_class == PacketClass::kControl ? periods_.control : periods_.data;
+      const bool is_sparse = period > 1 && kMinLoggedHeaderCount * kHeaderSize * period >
+                                               scenario_.fabric.control_buffer_size;
+      const bool has_full_queue =
+          congestion == Congestion::kOverflow &&
+          (packet.packet_class != PacketClass::kControl || scenario_.fabric.trimming);
+      if (packet.may_overflow || (is_sparse && has_full_queue)) {
         ++log_.excused_counts[Signal::kLost];
       } else if (deadline + scenario_.fabric.get_unloaded_round_trip() < end_time_) {
         add_event(Signal::kLost, deadline);
@@ -351,7 +359,11 @@ class PacketClassifier {
       return;
     }
     const Signal late_signal = is_data ? Signal::kLateData : Signal::kLateControl;
-    if (packet.excess_delay > kWaitMargin * packet.max_wait + get_tolerance()) {
+    // The probes of an incast queue behind each other, and a sampled log can have none of the
+    // others.
+    const double unlogged_wait =
+        is_data || congestion == Congestion::kNone ? 0.0 : unlogged_control_time_;
+    if (packet.excess_delay > kWaitMargin * packet.max_wait + unlogged_wait + get_tolerance()) {
       add_event(late_signal, arrival.time);
     } else if (packet.excess_delay <= timing_error_ + packet_time_) {
       mark_absence(late_signal);
@@ -390,7 +402,8 @@ class PacketClassifier {
                                  scenario_.fabric.get_rate(LinkTier::kUplink),
                                  scenario_.fabric.get_rate(LinkTier::kCore)};
   Picoseconds offset_unit_ = get_offset_unit(scenario_);
-  double timing_error_ = 0.0;  // The most that unknown delays other than queues add.
+  double timing_error_ = 0.0;           // The most that unknown delays other than queues add.
+  double unlogged_control_time_ = 0.0;  // To drain a queue that can be absent from the log.
   Picoseconds end_time_ = kNever;
   std::array<SerializationTimes, 3> serialization_times_;  // By PacketClass.
   // Of the current plane.

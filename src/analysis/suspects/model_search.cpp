@@ -7,7 +7,9 @@
 #include <ranges>
 
 #include "analysis/suspects/link_subset.hpp"
+#include "analysis/suspects/symptoms.hpp"
 #include "base/hash.hpp"
+#include "base/portable_math.hpp"
 
 namespace spray::suspects {
 namespace {
@@ -69,13 +71,45 @@ ModelSearch::ModelSearch(const ObservationTable& table, std::uint32_t thread_cou
   std::vector<EventId> events(table.get_events().size());
   std::iota(events.begin(), events.end(), 0);
   bool has_changed = true;
+  bool has_merged = false;
   for (int round = 0; round < kMaxRoundCount && has_changed; ++round) {
     add_model(get_explainer().explain_events(events, {}).model);
-    has_changed = replace_components();
-    has_changed |= merge_components();
+    has_changed = update_costs();
+    has_changed |= replace_components();
+    has_merged = merge_components();
+    has_changed |= has_merged;
+  }
+  // The last merge can have absorbed faults that only share a site, and left their events.
+  if (has_merged) {
+    add_model(get_explainer().explain_events(events, {}).model);
   }
   split_spines();
   assign_stopped_hosts();
+}
+
+bool ModelSearch::update_costs() {
+  // The costs without a discount are those of a run with up to this many faults of a kind.
+  constexpr double kUsualFaultCount = 8.0;
+  constexpr double kMinChange = 1.0;
+  const ComponentIndex& components = table_.get_components();
+  Likelihood::Discounts discounts{};
+  for (const auto& [component, hypotheses] : model_) {
+    if (components.is_link_component(component) && !components.spans_planes(component) &&
+        has_outage(table_, hypotheses)) {
+      ++discounts.at(components.get_kind(component));
+    }
+  }
+  bool has_changed = false;
+  for (std::size_t kind = 0; kind < discounts.size(); ++kind) {
+    discounts.at(kind) = compute_log(std::max(discounts.at(kind) / kUsualFaultCount, 1.0));
+    has_changed |= std::abs(discounts.at(kind) - likelihood_.get_discounts().at(kind)) > kMinChange;
+  }
+  if (has_changed) {
+    likelihood_.set_discounts(discounts);
+    kept_components_.clear();
+    rejected_merges_.clear();
+  }
+  return has_changed;
 }
 
 void ModelSearch::add_model(Model model) {
@@ -255,15 +289,20 @@ Explanation ModelSearch::release_minor_intervals(const Explainer& explainer,
 void ModelSearch::split_spines() {
   const auto keys = std::views::keys(model_);
   for (const ComponentId component : std::vector(keys.begin(), keys.end())) {
-    const std::optional<CoveringLinks> cover = find_covering_links(table_, model_.at(component));
     // A link that is lossy for only some connections, as with entropy labels, also leaves a pair
     // without events.
-    if (!cover || cover->score < kConfirmationMargin ||
+    if (table_.get_components().is_link_component(component) ||
         table_.get_components().get_component(component).spine == Component::kAny) {
       continue;
     }
     Model removed;
     remove_component(component, removed);
+    const std::optional<CoveringLinks> cover =
+        find_covering_links(table_, likelihood_, removed[component]);
+    if (!cover || cover->score < kConfirmationMargin) {
+      add_model(std::move(removed));
+      continue;
+    }
     add_model(get_explainer()
                   .explain_events(list_events(removed[component]), {[&](ComponentId id) {
                                     return std::ranges::count(cover->links, id) != 0;

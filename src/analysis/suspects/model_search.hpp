@@ -24,6 +24,9 @@ class ModelSearch {
 
   [[nodiscard]] const Model& get_model() const { return model_; }
   [[nodiscard]] const StoppedHosts& get_stopped_hosts() const { return stopped_hosts_; }
+  [[nodiscard]] double compute_cost(ComponentId component) const {
+    return likelihood_.compute_component_cost(component);
+  }
   // Has the hypotheses of the model.
   [[nodiscard]] Likelihood& get_likelihood() { return likelihood_; }
   // Beside the model. `likelihood` is that of get_likelihood, or a copy.
@@ -55,9 +58,9 @@ class ModelSearch {
   };
 
   [[nodiscard]] Explainer get_explainer() { return make_explainer(likelihood_); }
-  [[nodiscard]] double compute_cost(ComponentId component) const {
-    return compute_component_cost(table_.get_components(), component);
-  }
+  // Lowers the cost of each kind of link of which many had outages. Returns whether that
+  // has changed a cost by much.
+  bool update_costs();
   void add_model(Model model);
   // Moves the component from the model to `removed`, and returns what it had added to the score.
   double remove_component(ComponentId component, Model& removed);

@@ -374,21 +374,41 @@ std::vector<double> ObservationTable::sum_exposures(
   return sums;
 }
 
+std::span<const StripeIndex::Crossing> ObservationTable::find_crossings(SiteId site,
+                                                                        Picoseconds begin,
+                                                                        Picoseconds end) const {
+  const auto get_time = [&](StripeIndex::Crossing crossing) {
+    return log_.stripes[crossing.stripe_index].time;
+  };
+  const std::span crossings = stripe_index_.get_crossings(site);
+  const auto first = std::ranges::lower_bound(crossings, begin, {}, get_time);
+  return {first, std::ranges::upper_bound(first, crossings.end(), end, {}, get_time)};
+}
+
 std::vector<Route> ObservationTable::list_unaffected_routes(const Population& population,
                                                             Picoseconds begin,
                                                             Picoseconds end) const {
   const SiteId site = components_.get_site(population.component);
   const PlaneMask planes = components_.get_planes(population.component);
   std::vector<Route> routes;
-  for (const StripeIndex::Crossing crossing : stripe_index_.get_crossings(site)) {
+  for (const StripeIndex::Crossing crossing : find_crossings(site, begin, end)) {
     const LoggedStripe& stripe = log_.stripes[crossing.stripe_index];
-    if (stripe.time >= begin && stripe.time <= end) {
-      routes.insert(routes.end(),
-                    crossing.count * std::popcount(stripe.unaffected[population.signal] & planes),
-                    stripe.route);
-    }
+    routes.insert(routes.end(),
+                  crossing.count * std::popcount(stripe.unaffected[population.signal] & planes),
+                  stripe.route);
   }
   return routes;
+}
+
+std::vector<double> ObservationTable::count_logged_packets(SiteId site, Picoseconds begin,
+                                                           Picoseconds end) const {
+  std::vector<double> counts(scenario_.fabric.plane_count);
+  for (const StripeIndex::Crossing crossing : find_crossings(site, begin, end)) {
+    // Every data packet shows the absence of a reported signal.
+    visit_planes(log_.stripes[crossing.stripe_index].unaffected[Signal::kReportedLate],
+                 [&](std::uint32_t plane) { ++counts[plane]; });
+  }
+  return counts;
 }
 
 Picoseconds ObservationTable::get_flight_time() const {

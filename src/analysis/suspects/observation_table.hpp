@@ -63,6 +63,7 @@ class ObservationTable {
   ObservationTable(const Scenario& scenario, const Topology& topology, const Evidence& evidence,
                    std::uint32_t thread_count);
 
+  [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
   [[nodiscard]] const ComponentIndex& get_components() const { return components_; }
   [[nodiscard]] const LinkCounters& get_counters() const { return counters_; }
   // By signal, then time.
@@ -122,6 +123,9 @@ class ObservationTable {
   // absence of its signal.
   [[nodiscard]] std::vector<Route> list_unaffected_routes(const Population& population,
                                                           Picoseconds begin, Picoseconds end) const;
+  // By plane, the logged data packets that crossed `site` and left in [`begin`, `end`].
+  [[nodiscard]] std::vector<double> count_logged_packets(SiteId site, Picoseconds begin,
+                                                         Picoseconds end) const;
   [[nodiscard]] Picoseconds get_flight_time() const;
   // The packets that the population would have had in the two round trips before the event, if no
   // sender had avoided it.
@@ -162,6 +166,10 @@ class ObservationTable {
     }
   };
 
+  // By the stripes that left in [`begin`, `end`].
+  [[nodiscard]] std::span<const StripeIndex::Crossing> find_crossings(SiteId site,
+                                                                      Picoseconds begin,
+                                                                      Picoseconds end) const;
   void add_port_events(const Evidence& evidence);
   // `down_ports` has the planes with a kPortDown event, by NIC.
   void count_down_ports(const std::unordered_map<NicId, PlaneMask>& down_ports);

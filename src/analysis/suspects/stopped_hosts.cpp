@@ -10,9 +10,11 @@ namespace spray::suspects {
 namespace {
 
 constexpr std::size_t kMinStopEventCount = 8;
+constexpr int kMinStopRoundTripCount = 2;
 
 struct Loss {
   Picoseconds time;
+  Picoseconds arrival_time;  // In an empty fabric.
   std::uint32_t plane;
 };
 
@@ -20,6 +22,7 @@ struct Loss {
 struct HostTimes {
   std::vector<Loss> losses;             // Of packets to it.
   std::vector<Picoseconds> activities;  // Its departures, and those of the packets that reached it.
+  std::vector<Picoseconds> arrival_times;  // Of the latter, in an empty fabric.
 };
 
 // The time between two activities of a host, in which packets to it were lost.
@@ -54,7 +57,6 @@ void add_silences(std::uint32_t host, const HostTimes& times, Picoseconds flight
 // Whether the silence is a stop by itself. An idle host is silent too, while the probes of a dead
 // route to it are lost, but those are in that route's plane.
 bool is_stop(const Topology& topology, const Silence& silence) {
-  constexpr int kMinRoundTripCount = 2;
   const FabricConfig& fabric = topology.get_config();
   PlaneMask planes = 0;
   for (std::uint32_t index = 0; index < fabric.nics_per_host; ++index) {
@@ -63,47 +65,77 @@ bool is_stop(const Topology& topology, const Silence& silence) {
   const std::span<const Loss> losses = silence.late_losses;
   return silence.planes == planes && losses.size() >= kMinStopEventCount &&
          losses.back().time - losses.front().time >=
-             kMinRoundTripCount * fabric.get_unloaded_round_trip();
+             kMinStopRoundTripCount * fabric.get_unloaded_round_trip();
+}
+
+// A host stops sending and receiving at once. Behind a failed switch, it sends for another round
+// trip while the packets to it are lost.
+bool is_abrupt(const FabricConfig& fabric, const HostTimes& times, const Interval& silence,
+               Picoseconds flight_time) {
+  const Picoseconds round_trip = fabric.get_unloaded_round_trip(Distance::kPod);
+  const auto next = std::ranges::upper_bound(times.arrival_times, silence.begin + flight_time);
+  const Picoseconds arrival_time = next == times.arrival_times.begin() ? Picoseconds{0} : next[-1];
+  const auto loss =
+      std::ranges::lower_bound(times.losses, arrival_time - flight_time, {}, &Loss::time);
+  return silence.end >= silence.begin + kMinStopRoundTripCount * round_trip &&
+         (loss == times.losses.end() ||
+          silence.begin <= std::max(arrival_time, loss->arrival_time) + round_trip / 4);
+}
+
+Picoseconds compute_transit_time(const Topology& topology, const Route& route) {
+  return topology.get_config().get_unloaded_round_trip(
+             topology.get_distance(route.source, route.destination)) /
+         2;
 }
 
 }  // namespace
 
 StoppedHosts::StoppedHosts(const ObservationTable& table) : table_(table) {
-  const ComponentIndex& components = table.get_components();
-  const FabricConfig& fabric = components.get_topology().get_config();
+  const Topology& topology = table.get_components().get_topology();
+  const FabricConfig& fabric = topology.get_config();
   std::vector<HostTimes> hosts(fabric.get_nic_count() / fabric.nics_per_host);
   for (const Event& event : table.get_events()) {
     if (event.signal == Signal::kLost && !event.is_corrupt) {
       hosts[event.route.destination / fabric.nics_per_host].losses.push_back(
-          {event.time, event.plane});
+          {event.time, event.time + compute_transit_time(topology, event.route), event.plane});
     }
   }
-  const auto has_losses = [](const HostTimes& times) {
-    return times.losses.size() >= kMinStopEventCount;
+  const std::size_t min_loss_count = table.is_sampled() ? kMinStopEventCount : 1;
+  const auto has_losses = [&](const HostTimes& times) {
+    return times.losses.size() >= min_loss_count;
   };
   if (std::ranges::count_if(hosts, has_losses) < 2) {
     return;
   }
   for (const LoggedStripe& stripe : table.get_stripes()) {
-    const auto add_activity = [&](NicId nic) {
-      if (HostTimes& times = hosts[nic / fabric.nics_per_host]; has_losses(times)) {
-        times.activities.push_back(stripe.time);
-      }
-    };
-    add_activity(stripe.route.source);
-    if (stripe.unaffected[Signal::kLost] != 0) {
-      add_activity(stripe.route.destination);
+    if (HostTimes& times = hosts[stripe.route.source / fabric.nics_per_host]; has_losses(times)) {
+      times.activities.push_back(stripe.time);
+    }
+    if (HostTimes& times = hosts[stripe.route.destination / fabric.nics_per_host];
+        has_losses(times) && stripe.unaffected[Signal::kLost] != 0) {
+      times.activities.push_back(stripe.time);
+      times.arrival_times.push_back(stripe.time + compute_transit_time(topology, stripe.route));
     }
   }
   std::vector<Silence> silences;
   for (std::uint32_t host = 0; host < hosts.size(); ++host) {
-    add_silences(host, hosts[host], table.get_flight_time(), silences);
+    if (has_losses(hosts[host])) {
+      std::ranges::sort(hosts[host].arrival_times);
+      add_silences(host, hosts[host], table.get_flight_time(), silences);
+    }
+  }
+  // The gaps in a sampled log are no silences.
+  for (const Silence& silence : silences) {
+    if (!table.is_sampled() &&
+        is_abrupt(fabric, hosts[silence.host], silence.interval, table.get_flight_time())) {
+      abrupt_silences_[get_host(silence.host * fabric.nics_per_host)].push_back(silence.interval);
+    }
   }
   // A host whose senders have stopped too has only the losses of its first flight time. It counts
   // if it is silent throughout the late losses of another.
   std::map<Picoseconds, Picoseconds> min_ends;  // Of the late losses that begin at or after a time.
   for (const Silence& silence : silences) {
-    if (is_stop(components.get_topology(), silence)) {
+    if (is_stop(topology, silence)) {
       Picoseconds& end = min_ends.try_emplace(silence.late_losses[0].time, kNever).first->second;
       end = std::min(end, silence.late_losses.back().time);
     }
@@ -129,16 +161,44 @@ ComponentId StoppedHosts::get_host(NicId nic) const {
   return table_.get_components().get_id(table_.get_components().get_host_site(nic));
 }
 
+bool StoppedHosts::is_covered(const HostIntervals& intervals, EventId id) const {
+  const Event& event = table_.get_events()[id];
+  const auto entry = intervals.find(get_host(event.route.destination));
+  return (event.signal == Signal::kLost || event.signal == Signal::kReportedLost) &&
+         entry != intervals.end() && std::ranges::any_of(entry->second, [&](const Interval& stop) {
+           return stop.begin - table_.get_flight_time() <= event.time && event.time <= stop.end;
+         });
+}
+
 bool StoppedHosts::covers_events(std::span<const EventId> events) const {
-  const auto count = std::ranges::count_if(events, [&](EventId id) {
-    const Event& event = table_.get_events()[id];
-    const auto entry = stops_.find(get_host(event.route.destination));
-    return (event.signal == Signal::kLost || event.signal == Signal::kReportedLost) &&
-           entry != stops_.end() && std::ranges::any_of(entry->second, [&](const Interval& stop) {
-             return stop.begin - table_.get_flight_time() <= event.time && event.time <= stop.end;
-           });
-  });
+  const auto count =
+      std::ranges::count_if(events, [&](EventId id) { return is_covered(stops_, id); });
   return static_cast<double>(count) >= kMinCoveredShare * static_cast<double>(events.size());
+}
+
+std::vector<ComponentId> StoppedHosts::list_silent_hosts(ComponentId component,
+                                                         std::span<const EventId> events) const {
+  const ComponentIndex& components = table_.get_components();
+  std::map<ComponentId, double> counts;
+  double total_count = 0.0;
+  for (const EventId id : events) {
+    if (is_covered(abrupt_silences_, id)) {
+      ++counts[get_host(table_.get_events()[id].route.destination)];
+      ++total_count;
+    }
+  }
+  std::vector<ComponentId> hosts;
+  for (const auto& [host, count] : counts) {
+    if (host == component || components.contains(host, component) ||
+        count >= kMinCoveredShare * total_count) {
+      return {};
+    }
+    hosts.push_back(host);
+  }
+  std::ranges::stable_sort(hosts, std::greater{}, [&](ComponentId id) { return counts.at(id); });
+  return total_count >= kMinCoveredShare * static_cast<double>(events.size())
+             ? hosts
+             : std::vector<ComponentId>();
 }
 
 }  // namespace spray::suspects

@@ -58,6 +58,11 @@ struct Assessment {
   }
 };
 
+bool has_port_signal(std::span<const Hypothesis> hypotheses) {
+  return std::ranges::any_of(
+      hypotheses, [](const Hypothesis& entry) { return is_port_signal(entry.population.signal); });
+}
+
 // Decides which components of the model are suspects, and which of those are confirmed.
 class SuspectFinder {
  public:
@@ -160,7 +165,7 @@ class SuspectFinder {
     double sum = 0.0;
     double maximum = 0.0;
     for (const auto& [rival, hypotheses] : rivals) {
-      double cost = is_small_part && are_outages ? compute_component_cost(components_, rival) : 0.0;
+      double cost = is_small_part && are_outages ? search_.compute_cost(rival) : 0.0;
       for (const Hypothesis& hypothesis : hypotheses) {
         cost += ((is_link && !components_.contains(component, rival)) || is_small_part
                      ? hypothesis.size_cost
@@ -186,11 +191,9 @@ class SuspectFinder {
     const auto estimate_count = static_cast<double>(std::ranges::count_if(
         events, [&](EventId id) { return table_.is_estimated(table_.get_events()[id].signal); }));
     const auto event_count = static_cast<double>(events.size());
-    const bool has_port_signal = std::ranges::any_of(
-        events, [&](EventId id) { return is_port_signal(table_.get_events()[id].signal); });
     // The members of a set have the events of all.
     const double margin = kConfirmationMargin +
-                          (has_port_signal || cost < 0
+                          (has_port_signal(assessment.hypotheses) || cost < 0
                                ? 0.0
                                : kSmallSampleMargin * std::max(kMinSampleSize - event_count, 0.0));
     const double min_gain = assessment.gain - margin - kMisfitMargin * estimate_count;
@@ -327,19 +330,28 @@ class SuspectFinder {
       likelihood.set_survival(
           id, std::min(likelihood.get_survival(id), errors_.bound_survival(component, id)));
     }
-    Assessment assessment = assess_component(
-        component, std::move(faults), compute_component_cost(components_, component), likelihood);
+    // The outages of other links make no other fault of this one likelier.
+    const double discount = likelihood.get_discounts().at(components_.get_kind(component));
+    const double cost = search_.compute_cost(component) +
+                        (discount == 0 || has_outage(table_, faults) ? 0.0 : discount);
+    Assessment assessment = assess_component(component, std::move(faults), cost, likelihood);
     assessment.is_certain = is_certain && !is_blurred_by_pods(assessment) &&
                             !is_absent_from_logs(table_, assessment.hypotheses) &&
                             !errors_.is_behind_other_faults(component, assessment.hypotheses) &&
                             !errors_.is_behind_pooled_faults(component, assessment.hypotheses);
     const bool is_outage =
         count_outages(scenario_, table_, get_largest_hypothesis(assessment.hypotheses)) != 0;
-    if (auto links = find_lossy_subset(table_, assessment.hypotheses, is_outage)) {
+    if (auto links = find_lossy_subset(table_, assessment.hypotheses, is_outage);
+        links && !has_port_signal(assessment.hypotheses)) {
       assessment.rivals.push_back({0.0, std::move(*links)});
     }
-    if (auto cover = find_covering_links(table_, assessment.hypotheses)) {
+    if (auto cover = find_covering_links(table_, likelihood, assessment.hypotheses)) {
       assessment.rivals.push_back({0.0, std::move(cover->links)});
+    }
+    if (std::vector hosts = search_.get_stopped_hosts().list_silent_hosts(
+            component, list_events(assessment.hypotheses));
+        !hosts.empty()) {
+      assessment.rivals.push_back({0.0, std::move(hosts)});
     }
     if (assessment.is_confirmed() && components_.is_switch_set(component)) {
       return assess_members(assessment, likelihood);

@@ -1,6 +1,9 @@
 #include "analysis/suspects/symptoms.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
 #include <ranges>
 #include <unordered_set>
 
@@ -61,6 +64,33 @@ double compute_relative_load(const ObservationTable& table, ComponentId id, std:
                                     : std::min(compute_ratio(ComponentIndex::kFabricSite), 1.0));
 }
 
+// An upper bound on that share during `hypothesis`, from the logs. The counters span the run, and
+// so hide that senders have avoided a brief or late fault.
+double bound_logged_load(const ObservationTable& table, const Hypothesis& hypothesis,
+                         std::uint32_t plane) {
+  constexpr double kDeviationCount = 2.0;
+  const auto compute_ratio = [&](SiteId site, double deviation_count) {
+    const std::vector<double> counts = table.count_logged_packets(
+        site, hypothesis.intervals.front().begin, hypothesis.intervals.back().end);
+    const double other_count = std::reduce(counts.begin(), counts.end()) - counts[plane];
+    return (counts[plane] + 1 + deviation_count * std::sqrt(counts[plane] + 1)) *
+           static_cast<double>(counts.size() - 1) /
+           std::max(other_count - deviation_count * std::sqrt(other_count), 1.0);
+  };
+  const SiteId site = table.get_components().get_site(hypothesis.population.component);
+  const double ratio = compute_ratio(site, kDeviationCount);
+  return site == ComponentIndex::kFabricSite || ratio > 1
+             ? ratio
+             : ratio / std::min(compute_ratio(ComponentIndex::kFabricSite, 0.0), 1.0);
+}
+
+bool has_one_destination(const ObservationTable& table, const Hypothesis& hypothesis) {
+  const auto get_destination = [&](EventId id) { return table.get_events()[id].route.destination; };
+  return std::ranges::all_of(hypothesis.events, [&](EventId id) {
+    return get_destination(id) == get_destination(hypothesis.events.front());
+  });
+}
+
 // Whether reported losses are real, and no queue lost them. A late packet or a lost ACK makes a
 // sender report a loss too, and then causes a duplicate on any route of its connection.
 bool has_unexplained_losses(const Scenario& scenario, const ObservationTable& table,
@@ -112,13 +142,58 @@ bool is_within_bound_error(const FabricConfig& fabric, const ObservationTable& t
          });
 }
 
-std::size_t count_logged_outages(const Scenario& scenario, const Hypothesis& hypothesis) {
-  if (hypothesis.probability < kMinOutageProbability ||
-      hypothesis.events.size() < kMinOutageEventCount) {
+// Whether the largest interval is an outage that is too short for its edges. Packets reach the
+// component at a time that depends on its side and on their route's length, so only those that
+// agree in both are lost together.
+bool is_short_outage(const ObservationTable& table, const Hypothesis& hypothesis) {
+  constexpr double kMinBlurredProbability = 0.25;
+  constexpr int kMaxFlightTimeCount = 3;
+  const ComponentIndex& components = table.get_components();
+  const Interval interval = std::ranges::max(hypothesis.intervals, {}, &Interval::event_count);
+  if (hypothesis.probability < kMinBlurredProbability ||
+      interval.event_count < kMinRefutingEventCount ||
+      interval.end - interval.begin > kMaxFlightTimeCount * table.get_flight_time()) {
+    return false;
+  }
+  const ComponentId component = hypothesis.population.component;
+  const std::uint32_t plane = table.get_events()[hypothesis.events.front()].plane;
+  const auto classify_route = [&](const Route& route) {
+    return std::pair(components.find_sides(component, route, plane),
+                     components.get_topology().get_distance(route.source, route.destination));
+  };
+  std::map<std::pair<SideMask, Distance>, std::vector<Picoseconds>> class_times;
+  for (const EventId id : hypothesis.events) {
+    if (const Event& event = table.get_events()[id];
+        event.time >= interval.begin && event.time <= interval.end && !event.is_corrupt) {
+      class_times[classify_route(event.route)].push_back(event.time);
+    }
+  }
+  double lost_count = 0.0;
+  double unaffected_count = 0.0;
+  for (const auto& [route_class, times] : class_times) {
+    // Queues blur the ends, so only the middle half counts.
+    const std::span inner_times =
+        std::span(times).subspan(times.size() / 4, (times.size() + 1) / 2);
+    lost_count += static_cast<double>(inner_times.size() - 1);
+    for (const Route& route : table.list_unaffected_routes(
+             hypothesis.population, inner_times.front(), inner_times.back())) {
+      unaffected_count += classify_route(route) == route_class ? 1 : 0;
+    }
+  }
+  return lost_count >= kMinOutageEventCount &&
+         lost_count >= kMinOutageProbability * (lost_count + unaffected_count + 1);
+}
+
+std::size_t count_logged_outages(const Scenario& scenario, const ObservationTable& table,
+                                 const Hypothesis& hypothesis) {
+  if (hypothesis.events.size() < kMinOutageEventCount ||
+      (hypothesis.probability < kMinOutageProbability && !is_short_outage(table, hypothesis))) {
     return 0;
   }
   // Packets that leave together reach the component at different times.
-  const Picoseconds min_gap = scenario.fabric.get_unloaded_round_trip();
+  const Picoseconds min_gap = std::max(
+      scenario.fabric.get_unloaded_round_trip(),
+      hypothesis.probability < kMinOutageProbability ? table.get_flight_time() : Picoseconds{0});
   std::size_t outage_count = 1;
   for (std::size_t index = 1; index < hypothesis.intervals.size(); ++index) {
     outage_count +=
@@ -303,12 +378,13 @@ Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
   if (!has_counterparts(scenario, table.get_components(), id)) {
     return Cause::kCongestion;
   }
-  const double load = compute_relative_load(
-      table, id, table.get_events()[hypothesis.events.front()].plane, scenario.fabric.plane_count);
+  const std::uint32_t plane = table.get_events()[hypothesis.events.front()].plane;
+  const double load = std::min(compute_relative_load(table, id, plane, scenario.fabric.plane_count),
+                               bound_logged_load(table, hypothesis, plane));
   // A queue is at one port, so only an overloaded switch loses much of its whole traffic.
   const bool is_switch_outage =
       !table.get_components().is_link(table.get_components().get_site(id)) &&
-      count_outages(scenario, table, hypothesis) != 0;
+      count_outages(scenario, table, hypothesis) != 0 && !has_one_destination(table, hypothesis);
   if (load <= (is_switch_outage ? 1.0 : kMaxRefutingLoad) &&
       hypothesis.events.size() >= kMinRefutingEventCount) {
     return Cause::kFault;
@@ -337,12 +413,19 @@ std::size_t count_outages(const Scenario& scenario, const ObservationTable& tabl
           hypothesis.events |
           std::views::transform([&](EventId id) { return table.get_events()[id].count; })));
     case Signal::kLost:
-      return count_logged_outages(scenario, hypothesis);
+      return count_logged_outages(scenario, table, hypothesis);
     case Signal::kReportedLost:
       return count_reported_outages(scenario, table, hypothesis);
     default:
       return 0;
   }
+}
+
+bool has_outage(const ObservationTable& table, std::span<const Hypothesis> hypotheses) {
+  return std::ranges::any_of(hypotheses, [&](const Hypothesis& hypothesis) {
+    return count_outages(table.get_scenario(), table, hypothesis) != 0 &&
+           classify_cause(table.get_scenario(), table, hypothesis) == Cause::kFault;
+  });
 }
 
 Suspect describe_fault(const Scenario& scenario, const ObservationTable& table,

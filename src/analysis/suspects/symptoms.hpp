@@ -25,6 +25,9 @@ bool is_absent_from_logs(const ObservationTable& table, std::span<const Hypothes
 std::size_t count_outages(const Scenario& scenario, const ObservationTable& table,
                           const Hypothesis& hypothesis);
 
+// Whether one of `hypotheses` is an outage that congestion cannot explain.
+bool has_outage(const ObservationTable& table, std::span<const Hypothesis> hypotheses);
+
 // A suspect without candidates, from the `hypotheses` on one component. Requires at least one.
 Suspect describe_fault(const Scenario& scenario, const ObservationTable& table,
                        std::span<const Hypothesis> hypotheses);

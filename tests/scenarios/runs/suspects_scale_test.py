@@ -66,6 +66,45 @@ class SuspectsScaleTest(SuspectsScaleTestCase):
             fault = [{target="host", kind="pause", count=4, at="5us", duration="200us"}]""")
         self.assertEqual(confirmed, faulty)
 
+    def test_stopped_senders_do_not_confirm_their_receiver(self) -> None:
+        _, listed, confirmed = self.run_scenario("""
+            fabric = {hosts=48, nics_per_host=1, nics_per_leaf=16, planes=4, port_buffer="256KiB"}
+            transport = {timeout="2ms"}
+            traffic = [{pattern="incast", senders=47, size="256KiB"}]
+            fault = [{target="host", host="13-40", kind="pause", at="8us", duration="50us"}]""")
+        stopped = {f"nic,,,,{nic}" for nic in range(13, 41)}
+        self.assertLessEqual(confirmed, stopped)
+        self.assertGreaterEqual(len(listed & stopped), len(stopped) / 2)
+
+    def test_brief_stop_of_nearly_all_hosts_confirms_no_plane(self) -> None:
+        faulty, _, confirmed = self.run_scenario("""
+            fabric = {hosts=24, nics_per_host=2, nics_per_leaf=8, planes=2, link_delay="1500ns"}
+            hardware = {preset="typical"}
+            transport = {timeout="2ms"}
+            traffic = [{pattern="all-to-all", size="100kB"}]
+            fault = [{target="host", host="0-22", kind="pause", at="2us", duration="50us"}]""")
+        self.assertLessEqual(confirmed, faulty)
+        hosts = {int(row["host"]) for row in self.read_rows("last/suspects.csv") if row["host"]}
+        self.assertEqual(hosts, set(range(23)))
+
+    def test_slow_links_are_listed_if_they_degrade_late_in_the_run(self) -> None:
+        faulty, listed, confirmed = self.run_scenario("""
+            fabric = {hosts=8, nics_per_leaf=16, trimming=false}
+            job = {steps=60, step_period="10ms"}
+            traffic = [{pattern="permutation", size="2MB"}]
+            fault = [{target="fabric-link", kind="degrade", rate="40Gbps", count=4, at="500ms", silent=true}]""")
+        self.assertLessEqual(confirmed, faulty)
+        self.assertLessEqual(faulty, listed)
+
+    def test_brief_outage_in_a_sampled_run_reads_as_down(self) -> None:
+        self.run_scenario("""
+            fabric = {hosts=8, nics_per_leaf=16}
+            job = {steps=40}
+            traffic = [{pattern="ring", size="2MB", placement="random"}]
+            fault = [{target="leaf", kind="down", count=3, at="3.00001s", duration="2us", silent=true}]""")
+        rows = [row for row in self.read_rows("last/suspects.csv") if row["status"] == "confirmed"]
+        self.assertEqual({row["symptom"] for row in rows}, {"down"})
+
     def test_dead_spine_is_confirmed_after_outages_of_its_links(self) -> None:
         for seed in range(1, 4):
             faulty, _, confirmed = self.run_scenario(f"seed = {seed}" + """

@@ -5,7 +5,7 @@
 #include "analysis/suspects/suspects.hpp"
 #include "report/suspect_output.hpp"
 #include "scenario/parser.hpp"
-#include "sim/engine/simulation.hpp"
+#include "simulated_evidence.hpp"
 
 namespace spray::suspects {
 namespace {
@@ -21,15 +21,7 @@ fault = [
 
 TEST(SuspectsTest, TheResultDoesNotDependOnTheThreadCount) {
   const engine::Model model(parse_scenario(kScenario));
-  Evidence step_evidence;
-  engine::run_simulation(model, {.thread_count = 1,
-                                 .handle_result =
-                                     [&](metrics::ResultChunk chunk) {
-                                       step_evidence.merge(std::move(chunk.totals.evidence));
-                                     },
-                                 .handle_progress = {}});
-  Evidence evidence;
-  append_step_evidence(model.scenario, model.topology, std::move(step_evidence), evidence);
+  const Evidence evidence = simulate_evidence(model);
 
   const std::vector<Suspect> expected = find_suspects(model.scenario, model.topology, evidence, 1);
   EXPECT_EQ(std::ranges::count(expected, true, &Suspect::is_confirmed), 9);
