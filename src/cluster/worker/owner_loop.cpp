@@ -144,10 +144,12 @@ bool OwnerLoop::run_rounds() {
     if (outcome == RoundOutcome::kFinished) {
       continue;
     }
-    if (outcome == RoundOutcome::kDiverged || !state_.log.is_recording()) {
+    const std::uint64_t next_round = progress_.round + (is_finished ? 0 : 1);
+    if (outcome == RoundOutcome::kDiverged || !state_.log.is_recording() ||
+        (is_log_incomplete_ && !state_.is_catching_up(next_round))) {
       return false;
     }
-    keep_leaves(progress_.round + (is_finished ? 0 : 1), is_finished);
+    keep_leaves(next_round, is_finished);
     return true;
   }
   return false;
@@ -188,8 +190,10 @@ void OwnerLoop::limit_log() {
   if (plan_.logs_leaves && state_.log.get_size() > context_.replica.buffer_size) {
     state_.log.drop_rounds_before(log_interval_round_);  // That checkpoint may soon be complete.
   }
-  if (!plan_.logs_leaves || state_.log.get_size() > context_.replica.buffer_size) {
+  if (!plan_.logs_leaves || is_log_incomplete_ ||
+      state_.log.get_size() > context_.replica.buffer_size) {
     state_.log.drop_all_rounds();
+    is_log_incomplete_ = false;
   }
 }
 
@@ -544,7 +548,11 @@ void OwnerLoop::pack_batches(const engine::LeafOutput& output) {
 
 void OwnerLoop::log_output(std::uint32_t leaf, std::uint64_t round,
                            const engine::RoundStatus& status, EncodedBatches batches) {
-  if (state_.log.is_recording() && plan_.logs_leaves) {
+  // limit_log cannot act while the log stands in for the kept leaves, or during a LeafReplay.
+  if (round < live_round_ && state_.log.get_size() > context_.replica.buffer_size) {
+    is_log_incomplete_ = true;
+  }
+  if (state_.log.is_recording() && plan_.logs_leaves && !is_log_incomplete_) {
     state_.log.add_output(leaf, round, status, batches);
   }
 }

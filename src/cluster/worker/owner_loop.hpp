@@ -113,6 +113,7 @@ class OwnerLoop {
   // The status checksums of this owner's leaves in the rounds without a barrier, on rank 0 less
   // those of the logged merged statuses. The next round checks that the owners' sum is 0.
   std::uint64_t replay_residue_ = 0;
+  std::atomic<bool> is_log_incomplete_ = false;  // It lacks some output of the restored leaves.
   std::uint64_t live_round_;              // From which every leaf of the run runs.
   std::uint64_t log_interval_round_ = 0;  // Of the last checkpoint, which may be incomplete.
   bool is_replaying_;

@@ -2,11 +2,31 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 #include "net/channel/log.hpp"
 
 namespace spray::cluster {
+namespace {
+
+// The end of a run with faults never expires, but a JoinRequest has a size limit.
+void remove_oldest_ends(std::vector<RecordCopy>& copies) {
+  constexpr std::size_t kMaxSize = Network::kMaxRequestSize / 4 * 3;
+  std::ranges::stable_sort(copies, std::greater{}, [](const RecordCopy& copy) {
+    return std::pair(copy.record.stage != RunStage::kEnded, copy.record.version);
+  });
+  std::size_t size = 0;
+  for (auto copy = copies.begin(); copy != copies.end(); ++copy) {
+    size += serialize_values(*copy).size();
+    if (size > kMaxSize && copy->record.stage == RunStage::kEnded) {
+      copies.erase(copy, copies.end());
+      return;
+    }
+  }
+}
+
+}  // namespace
 
 RecordHolder::RecordHolder(const std::filesystem::path& state_directory, ImageService& images,
                            std::uint64_t join_checksum)
@@ -44,6 +64,7 @@ std::vector<RecordCopy> RecordHolder::offer_records() const {
       copies[entry->second].voter_ids.push_back(file.state.voter_id);
     }
   }
+  remove_oldest_ends(copies);
   return copies;
 }
 

@@ -118,14 +118,17 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
     OwnerContext& context = contexts[rank];
     context.plan = std::make_shared<Plan>(plan);
     context.replica = plan.replicas[rank];
-    context.replica.buffer_size = UINT64_MAX;
+    context.replica.buffer_size = rank == 0 ? log_buffer_size : UINT64_MAX;
     context.thread_count = 2;
     context.send_report = std::bind_front(&LeafReplayTest::handle_report, this);
     context.submit_parcels = [this](std::vector<Parcel> parcels) {
       const std::lock_guard lock(mutex);
       std::ranges::move(parcels, std::back_inserter(submitted_parcels));
     };
-    context.submit_round = [this, &context](RoundData data) {
+    context.submit_round = [this, &context, &peer, rank](RoundData data) {
+      if (rank == 0) {
+        max_log_size = std::max(max_log_size, peer.state->log.get_size());
+      }
       context.submit_parcels(std::move(data.parcels));
       submit_summary(std::move(data.summary));
     };
@@ -153,8 +156,9 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
     } else {
       peer.state = std::make_unique<OwnerState>(scenario, plan);
     }
-    EXPECT_NE(OwnerLoop(*peer.state, context, peer.images, stop_source.get_token()).run_rounds(),
-              expects_divergence);
+    const bool keeps_leaves =
+        OwnerLoop(*peer.state, context, peer.images, stop_source.get_token()).run_rounds();
+    EXPECT_EQ(keeps_leaves, !expects_divergence && context.replica.buffer_size == UINT64_MAX);
   }
 
   void submit_summary(Bytes summary) {
@@ -219,6 +223,8 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
   std::uint64_t input_buffer_size = UINT64_MAX;  // Of rank 0, for its ReplayInputs only.
   std::uint64_t first_buffer_size = UINT64_MAX;  // Of rank 0, for its mirror only.
   std::uint64_t mirrored_size = 0;               // In the messages to rank 0.
+  std::uint64_t log_buffer_size = UINT64_MAX;  // Of rank 0, for its log only.
+  std::uint64_t max_log_size = 0;  // Of rank 0, at the exchanges.
   bool expects_divergence = false;
 
   // These belong to the running epoch.
@@ -264,6 +270,14 @@ TEST_P(LeafReplayTest, AMirrorStaysWithinHalfOfItsHoldersBuffer) {
   run_epoch({0, 1, 2, 3, 3, 3, 3, 3}, {}, kStopRound);
   EXPECT_GT(mirrored_size, 0);
   EXPECT_LE(mirrored_size, first_buffer_size / 2);
+}
+
+TEST_P(LeafReplayTest, TheRestoredLeavesDoNotOverflowTheLog) {
+  const std::uint64_t kept_size = peers[0].state->log.get_size();
+  log_buffer_size = kept_size;
+  max_log_size = 0;
+  expect_undisturbed_rows(run_epoch({0, 0, 1, 1, 0, 0, 0, 0}, {0, 1, 2, 3}, kNoStop), kStopRound - 1);
+  EXPECT_LT(max_log_size, kept_size * 3 / 2);
 }
 
 TEST_P(LeafReplayTest, WithoutTheMirrorAllRoundsRunAtTheBarrier) {
