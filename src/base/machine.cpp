@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -107,23 +108,34 @@ std::uint32_t get_optional_thread_count() {
       std::clamp<std::uint64_t>(limit / kLimitPerThread, 1, get_usable_core_count()));
 }
 
-std::uint64_t get_shared_memory_size(bool counts_swap) {
-  std::uint64_t size = UINT64_MAX;
-  if (const auto kibibytes = read_number("/proc/meminfo", "MemAvailable:")) {
-    const auto swap_kibibytes = counts_swap ? read_number("/proc/meminfo", "SwapFree:") : 0;
-    size = std::min(size, (*kibibytes + swap_kibibytes.value_or(0)) * 1024);
-  }
-  const auto apply_limits = [&](const char* controller, const char* limit_name, const char* key) {
+std::uint64_t get_machine_memory_size(bool counts_swap) {
+  const auto kibibytes = read_number("/proc/meminfo", "MemAvailable:");
+  const auto swap_kibibytes = counts_swap ? read_number("/proc/meminfo", "SwapFree:") : 0;
+  return kibibytes ? (*kibibytes + swap_kibibytes.value_or(0)) * 1024 : UINT64_MAX;
+}
+
+std::vector<MemoryGroup> list_memory_groups() {
+  std::vector<MemoryGroup> groups;
+  const auto add_groups = [&](const char* controller, const char* limit_name, const char* key) {
     for (const std::string& directory : list_control_groups(controller)) {
-      if (const auto limit = read_number(directory + "/" + limit_name)) {
+      const auto limit = read_number(directory + "/" + limit_name);
+      if (struct stat status{}; limit && stat(directory.c_str(), &status) == 0) {
         // The rest of the group's usage is page cache, which the kernel reclaims.
         const std::uint64_t used = read_number(directory + "/memory.stat", key).value_or(0);
-        size = std::min(size, *limit - std::min(*limit, used));
+        groups.push_back({status.st_ino, *limit - std::min(*limit, used)});
       }
     }
   };
-  apply_limits("", "memory.max", "anon");
-  apply_limits("memory", "memory.limit_in_bytes", "total_rss");
+  add_groups("", "memory.max", "anon");
+  add_groups("memory", "memory.limit_in_bytes", "total_rss");
+  return groups;
+}
+
+std::uint64_t get_shared_memory_size(bool counts_swap) {
+  std::uint64_t size = get_machine_memory_size(counts_swap);
+  for (const MemoryGroup& group : list_memory_groups()) {
+    size = std::min(size, group.available_size);
+  }
   return size;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 // The resources that this process may use, within its control group's limits.
 namespace spray {
@@ -19,6 +20,16 @@ std::uint64_t get_available_memory_size(bool counts_swap = false);
 // inherit.
 std::uint64_t get_shared_memory_size(bool counts_swap = false);
 std::uint64_t get_address_space_limit();
+
+// A control group with a memory limit.
+struct MemoryGroup {
+  std::uint64_t id = 0;  // Not 0, and unique on its machine.
+  std::uint64_t available_size = 0;
+};
+
+// The parts of the shared bound: the machine's, and those of this process's groups.
+std::uint64_t get_machine_memory_size(bool counts_swap = false);
+std::vector<MemoryGroup> list_memory_groups();
 
 std::uint64_t get_peak_rss_size();
 

@@ -6,6 +6,8 @@
 #include <array>
 #include <tuple>
 
+#include "cluster/protocol/memory_shares.hpp"
+
 namespace spray::cluster {
 namespace {
 
@@ -61,6 +63,11 @@ WorkerRecord& Membership::add_worker(const JoinRequest& request, ChannelPointer 
   WorkerRecord& worker = entry->second;
   SPRAY_CHECK(!worker.channel);
   worker.description = request.worker;
+  for (const auto& [id, other] : workers_) {
+    if (other.channel) {
+      inherit_memory_sizes(worker.description, other.description);
+    }
+  }
   worker.has_successor = worker.has_presumed_successor = false;
   if (is_new) {
     worker.number = static_cast<std::uint32_t>(workers_.size() - 1);

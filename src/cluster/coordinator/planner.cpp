@@ -7,6 +7,7 @@
 
 #include "cluster/coordinator/relay_selection.hpp"
 #include "cluster/coordinator/round_time.hpp"
+#include "cluster/protocol/memory_shares.hpp"
 #include "net/channel/authentication.hpp"
 #include "sim/engine/estimate.hpp"
 
@@ -254,7 +255,7 @@ Planner::Workers Planner::list_healthy_workers(Clock::time_point now,
 Planner::Workers Planner::list_linked_workers(Clock::time_point now) const {
   Workers candidates = membership_.list_connected_workers();
   std::ranges::stable_sort(candidates, std::greater{}, [](const auto* worker) {
-    return worker->description.get_memory_share(1);
+    return MemoryShares().get_share(worker->description);
   });
   Workers workers;
   for (const WorkerRecord* candidate : candidates) {
@@ -392,10 +393,10 @@ std::optional<Assignment> Planner::assign_leaves_with_spares(
 
 std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) const {
   std::vector<double> speeds;
-  std::map<std::uint64_t, std::uint32_t> machine_worker_counts;
+  MemoryShares memory_shares;
   for (const WorkerRecord* worker : workers) {
     speeds.push_back(worker->description.thread_speed);
-    ++machine_worker_counts[worker->description.machine_id];
+    memory_shares.add_worker(worker->description);
   }
   const double median_speed = std::max(compute_median(speeds), 1.0);
   // Workers on one machine ran their benchmarks against each other.
@@ -409,8 +410,7 @@ std::vector<WorkerCapacity> Planner::compute_capacities(const Workers& workers) 
   std::vector<WorkerCapacity> capacities;
   for (const WorkerRecord* worker : workers) {
     const WorkerDescription& description = worker->description;
-    const std::uint32_t sharing_count = machine_worker_counts[description.machine_id];
-    const std::uint64_t memory_size = description.get_memory_share(sharing_count);
+    const std::uint64_t memory_size = memory_shares.get_share(description);
     const std::uint64_t reserved_size =
         demand_.process_memory_size + description.thread_count * demand_.thread_memory_size;
     // The coordinator shares only one of its machine's cores, whose speed is unknown.

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/machine.hpp"
 #include "cluster/checkpoint/checkpoint_store.hpp"
 #include "cluster/exchange/routing.hpp"
 #include "net/channel/address.hpp"
@@ -27,17 +28,13 @@ struct WorkerDescription {
   std::uint32_t parent_process_id = 0;
   std::uint32_t coordinator_address_count = 1;  // Of --join.
   std::uint64_t address_space_limit = UINT64_MAX;
-
-  // If `sharing_count` workers run on its machine.
-  [[nodiscard]] std::uint64_t get_memory_share(std::uint64_t sharing_count) const {
-    return std::min(memory_size / sharing_count, address_space_limit);
-  }
+  std::vector<MemoryGroup> memory_groups{};  // At the time of `memory_size`.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(id, machine_id, storage_id, address, process_id, thread_count, memory_size,
             thread_speed, steal_share, zone_id, parent_process_id, coordinator_address_count,
-            address_space_limit);
+            address_space_limit, memory_groups);
   }
 };
 

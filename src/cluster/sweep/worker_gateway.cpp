@@ -82,6 +82,9 @@ void WorkerGateway::add_worker(ConnectedWorker worker) {
   cluster::WorkerDescription& description = worker.request.worker;
   if (description.machine_id == machine_id) {
     description.memory_size -= std::min(kCoordinatorMemorySize, description.memory_size / 2);
+    for (MemoryGroup& group : description.memory_groups) {
+      group.available_size -= std::min(kCoordinatorMemorySize, group.available_size / 2);
+    }
   }
   const WorkerId id = description.id;
   if (recall_timeouts_.erase(id) != 0) {

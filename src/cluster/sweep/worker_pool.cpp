@@ -16,11 +16,14 @@ void WorkerPool::add_worker(const cluster::WorkerDescription& description,
   entry->second.image_runs = std::move(image_runs);
   if (is_new) {
     entry->second.description = description;
+    for (const auto& [id, other] : workers_) {
+      cluster::inherit_memory_sizes(entry->second.description, other.description);
+    }
+    memory_shares_.add_worker(description);
     inherit_loss_count(description.storage_id);
     entry->second.is_quarantined = loss_counts_[description.storage_id] >= kQuarantineLossCount;
-    Machine& machine = machines_[description.machine_id];
-    ++machine.worker_count;
-    machine.speed = description.thread_speed * (1.0 - description.steal_share);
+    machine_speeds_[description.machine_id] =
+        description.thread_speed * (1.0 - description.steal_share);
     sorted_workers_.clear();
   }
 }
@@ -43,7 +46,7 @@ void WorkerPool::remove_worker(WorkerId id) {
   if (loss_counts_[worker.description.storage_id] != 0) {
     lost_storage_ids_.push_back(worker.description.storage_id);
   }
-  --machines_.at(worker.description.machine_id).worker_count;
+  memory_shares_.remove_worker(worker.description);
   workers_.erase(id);
   sorted_workers_.clear();
 }
@@ -105,7 +108,7 @@ const WorkerPool::Workers& WorkerPool::list_workers() const {
     }
     std::ranges::stable_sort(sorted_workers_, std::greater{}, [this](const PoolWorker* worker) {
       const std::uint64_t machine_id = worker->description.machine_id;
-      return std::pair(machines_.at(machine_id).speed, machine_id);
+      return std::pair(machine_speeds_.at(machine_id), machine_id);
     });
   }
   return sorted_workers_;
@@ -127,8 +130,7 @@ const WorkerPool::Workers& WorkerPool::list_members(RunIndex run) const {
 }
 
 std::uint64_t WorkerPool::get_memory_size(const PoolWorker& worker) const {
-  return worker.description.get_memory_share(
-      machines_.at(worker.description.machine_id).worker_count);
+  return memory_shares_.get_share(worker.description);
 }
 
 }  // namespace spray::sweep

@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/protocol/plan.hpp"
+#include "cluster/protocol/memory_shares.hpp"
 
 namespace spray::sweep {
 
@@ -56,15 +56,11 @@ class WorkerPool {
   [[nodiscard]] std::uint64_t get_memory_size(const PoolWorker& worker) const;
 
  private:
-  struct Machine {
-    std::uint32_t worker_count = 0;
-    double speed = 0.0;
-  };
-
   void inherit_loss_count(std::uint64_t storage_id);
 
   std::map<WorkerId, PoolWorker> workers_;
-  std::map<std::uint64_t, Machine> machines_;
+  std::map<std::uint64_t, double> machine_speeds_;
+  cluster::MemoryShares memory_shares_;
   std::map<RunIndex, Workers> members_;
   // Of leased workers, by storage id, which outlasts a worker's process.
   std::map<std::uint64_t, std::uint32_t> loss_counts_;

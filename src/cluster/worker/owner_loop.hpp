@@ -114,8 +114,8 @@ class OwnerLoop {
   // those of the logged merged statuses. The next round checks that the owners' sum is 0.
   std::uint64_t replay_residue_ = 0;
   std::atomic<bool> is_log_incomplete_ = false;  // It lacks some output of the restored leaves.
-  std::uint64_t live_round_;              // From which every leaf of the run runs.
-  std::uint64_t log_interval_round_ = 0;  // Of the last checkpoint, which may be incomplete.
+  std::uint64_t live_round_;                     // From which every leaf of the run runs.
+  std::uint64_t log_interval_round_ = 0;         // Of the last checkpoint, which may be incomplete.
   bool is_replaying_;
   std::uint64_t initial_data_packet_count_ = 0;
   std::optional<CheckpointWriter> checkpoint_writer_;

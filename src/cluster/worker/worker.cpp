@@ -68,7 +68,8 @@ class Worker {
     description_.coordinator_address_count =
         static_cast<std::uint32_t>(options.coordinator_addresses.size());
     description_.thread_count = options.thread_count;
-    description_.memory_size = get_shared_memory_size();
+    description_.memory_size = get_machine_memory_size();
+    description_.memory_groups = list_memory_groups();
     description_.address_space_limit = get_address_space_limit();
     if (!joins_through_loopback(options)) {
       description_.thread_speed = measure_thread_speed(kBenchmarkDuration);

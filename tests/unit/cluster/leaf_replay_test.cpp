@@ -223,8 +223,8 @@ class LeafReplayTest : public ::testing::TestWithParam<const char*> {
   std::uint64_t input_buffer_size = UINT64_MAX;  // Of rank 0, for its ReplayInputs only.
   std::uint64_t first_buffer_size = UINT64_MAX;  // Of rank 0, for its mirror only.
   std::uint64_t mirrored_size = 0;               // In the messages to rank 0.
-  std::uint64_t log_buffer_size = UINT64_MAX;  // Of rank 0, for its log only.
-  std::uint64_t max_log_size = 0;  // Of rank 0, at the exchanges.
+  std::uint64_t log_buffer_size = UINT64_MAX;    // Of rank 0, for its log only.
+  std::uint64_t max_log_size = 0;                // Of rank 0, at the exchanges.
   bool expects_divergence = false;
 
   // These belong to the running epoch.
@@ -276,7 +276,8 @@ TEST_P(LeafReplayTest, TheRestoredLeavesDoNotOverflowTheLog) {
   const std::uint64_t kept_size = peers[0].state->log.get_size();
   log_buffer_size = kept_size;
   max_log_size = 0;
-  expect_undisturbed_rows(run_epoch({0, 0, 1, 1, 0, 0, 0, 0}, {0, 1, 2, 3}, kNoStop), kStopRound - 1);
+  expect_undisturbed_rows(run_epoch({0, 0, 1, 1, 0, 0, 0, 0}, {0, 1, 2, 3}, kNoStop),
+                          kStopRound - 1);
   EXPECT_LT(max_log_size, kept_size * 3 / 2);
 }
 

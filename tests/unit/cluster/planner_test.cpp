@@ -70,6 +70,35 @@ class PlannerTest : public ::testing::Test {
       membership, {std::vector<LeafDemand>(kLeafCount, {1.0, 1, {}}), 0, 0}, kRunId, {}};
 };
 
+TEST_F(PlannerTest, WorkersThatRestartBesideOthersKeepTheirShareOfTheMachine) {
+  const auto add_sibling = [&](std::uint64_t id, std::uint64_t available_size) {
+    JoinRequest request;
+    request.worker.id = request.worker.storage_id = id;
+    request.worker.memory_size = available_size;
+    membership.add_worker(request, std::make_shared<NullChannel>());
+  };
+  add_sibling(1, kLeafCount);
+  add_sibling(2, kLeafCount);
+  for (const std::uint64_t id : {1, 2}) {
+    membership.remove_worker(id, CloseReason::kDisconnected);
+    add_sibling(id + 2, kLeafCount / 2);
+  }
+  EXPECT_TRUE(planner.propose_plan(checkpoint, {}, now));
+}
+
+TEST_F(PlannerTest, OnlyTheWorkersOfAControlGroupDivideItsMemory) {
+  for (const std::uint64_t id : {1, 2}) {
+    add_worker(id);
+    WorkerDescription& description = membership.get_worker(id).description;
+    description.machine_id = 1;
+    description.memory_size = 100;
+    description.memory_groups = {{id, kLeafCount / 2}};
+  }
+  EXPECT_TRUE(planner.propose_plan(checkpoint, {}, now));
+  membership.get_worker(2).description.memory_groups[0].id = 1;
+  EXPECT_FALSE(planner.propose_plan(checkpoint, {}, now));
+}
+
 TEST_F(PlannerTest, TheFastestWorkersOwnTheLeaves) {
   for (const std::uint64_t id : {1, 2, 3, 4, 5, 6}) {
     add_worker(id, id == 2 || id == 5 ? 60.0 : 100.0);
