@@ -1,7 +1,7 @@
 # Two tests of the close raced with the sender's first query
 
 - **Found by** repeating the tests with random delays of single threads.
-- **How it showed.** The write of `CloseTest.SlowCloseAnswersPeerThatLacksAcknowledgement` timed out in 2 of 9 runs with delays of up to 60 ms. `mpi.SlowFinalizeTest` failed 1 of 78 with 40 ms. Without delays they passed 28 and 30 runs.
+- **How it showed.** The write of `CloseTest.CloseAnswersPeerThatLacksAcknowledgement` timed out in 2 of 9 runs with delays of up to 60 ms. `mpi.SlowFinalizeTest` failed 1 of 78 with 40 ms. Without delays they passed 28 and 30 runs.
 - **Cause.** Both closed the receiver right after the data, so the sender's thread had to send a query within 60 ms. A later query is the open bug of `KnownIssueCloseTest.SlowCloseBeforeLateQuery`.
 - **Fix.** The close begins once the receiver has had a query. The outages, timeouts and assertions are unchanged. Two tests without a race cover the 60 ms:
   `WaitingSenderTest.QueriesWithinTheLingerTimeOfAClose` on a simulated clock, and `CloseTest.LingersForTheFirstQuery` as a lower bound.

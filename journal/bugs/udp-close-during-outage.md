@@ -10,7 +10,7 @@
 - **Wrong guess.** A quiet time of four times the peer's wait, with the old 60 ms as its minimum, failed 3 of 12 runs. A capture showed 64 to 66 ms between a sender's third and fourth round of queries.
 - **Still open.** If both directions fail between the data and its ACK, the receiver hears nothing. That is also what a satisfied sender that has exited looks like, so a wait for a confirmation would add a timeout to every close after a peer's exit.
   Expected failure: `KnownIssueCloseTest`.
-- **Tests.** `mpi.SlowFinalizeTest`, `CloseTest.SlowCloseAnswersPeerThatLacksAcknowledgement`, `CloseTest.DoesNotWaitForPeerWithUnplacedData`, `ProviderLossTest.SlowCloseWaitsForSenderWithoutBlockingItsDomain`.
+- **Tests.** `mpi.SlowFinalizeTest`, `CloseTest.CloseAnswersPeerThatLacksAcknowledgement`, `CloseTest.DoesNotWaitForPeerWithUnplacedData`, `ProviderLossTest.SlowCloseWaitsForSenderWithoutBlockingItsDomain`.
 
 ## Resolution
 

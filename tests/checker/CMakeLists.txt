@@ -41,6 +41,11 @@ add_test(NAME checker.writes
                  --program $<TARGET_FILE:spray> --seeds 24)
 set_tests_properties(checker.writes PROPERTIES PROCESSORS 2)
 
+add_test(NAME checker.forecast.Slow
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_forecast.py
+                 --program $<TARGET_FILE:spray> --seeds 1)
+set_tests_properties(checker.forecast.Slow PROPERTIES PROCESSORS 2)
+
 add_test(NAME checker.failover_judge
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_failover_judge.py
                  --program $<TARGET_FILE:spray>)

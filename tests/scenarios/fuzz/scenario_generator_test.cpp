@@ -16,7 +16,7 @@ constexpr std::uint64_t kSeedCount = 300;
 // A failure is reported as a scenario file, so the file must give the same scenario back.
 TEST(ScenarioGeneratorTest, ScenarioFilesParseBack) {
   const test::TemporaryDirectory directory;
-  for (std::uint64_t index = 1; index <= kSeedCount + 140; ++index) {
+  for (std::uint64_t index = 1; index <= kSeedCount + 200; ++index) {
     const std::uint64_t seed =
         index + (index <= kSeedCount
                      ? 0

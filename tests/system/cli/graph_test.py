@@ -251,8 +251,8 @@ class SlowWorkerTest(ClusterTestCase):
             "fabric = { hosts = 16, nics_per_host = 4, nics_per_leaf = 6, spines = 6 }\n"
             "job = { steps = 2, compute_time = '1ms' }\n"
             "fault = [{ target = 'fabric-link', kind = 'drop', probability = 0.1, count = 2 }]\n"
-            + format_job("a", "hosts = '0-7'\niterations = 12\nintra_host_rate = '2400Gbps'")
-            + format_job("b", "hosts = '8-15'\niterations = 30\nalgorithm = 'tree'"),
+            + format_job("a", "hosts = '0-7'\niterations = 25\nintra_host_rate = '2400Gbps'")
+            + format_job("b", "hosts = '8-15'\niterations = 60\nalgorithm = 'tree'"),
         )
         workers = self.start_workers(3)
         coordinator = self.start_coordinator(3)

@@ -35,7 +35,7 @@ def kill_process_group(process: "subprocess.Popen[str]") -> None:
         os.killpg(process.pid, signal.SIGKILL)
 
 
-class ServeTest(CliTestCase):
+class ServeTestCase(CliTestCase):
     def limit_lifetime(self, process: "subprocess.Popen[str]") -> None:
         """Ends every wait for `process`, at the end of the test or after a timeout."""
         timer = threading.Timer(PROCESS_TIMEOUT_SECONDS, kill_process_group, [process])
@@ -88,6 +88,17 @@ class ServeTest(CliTestCase):
         self.assertEqual(process.returncode, expected_status, output)
         return output
 
+
+class SlowEarlySignalTest(ServeTestCase):
+    """The prefix keeps this from ThreadSanitizer, which can drop such a signal."""
+
+    def test_sigterm_directly_after_the_address_gives_status_0(self) -> None:
+        cluster = self.start_cluster()
+        cluster.terminate()
+        self.assertEqual(cluster.wait(), 0)
+
+
+class ServeTest(ServeTestCase):
     def test_meets_api_contract_beside_background_traffic(self) -> None:
         cluster = self.start_cluster("--workers=2", "--output=results")
         self.assertIn("PASSED", self.finish_client(self.start_client("api_test")))
@@ -146,8 +157,9 @@ class ServeTest(CliTestCase):
         scenario = BACKGROUND_SCENARIO.replace("60000", "3")
         for signal_number in (signal.SIGTERM, signal.SIGKILL):
             cluster = self.start_cluster("--output=out", "--overwrite", scenario=scenario)
-            # ThreadSanitizer can drop a signal that arrives before the program's first wait.
-            self.run_spray("status", self.address)
+            if signal_number != signal.SIGKILL:
+                # ThreadSanitizer can drop a signal that arrives before the program's first wait.
+                self.run_spray("status", self.address)
             os.killpg(cluster.pid, signal_number)
             cluster.wait()
             expected_rows = self.read_file("out/writes.csv")

@@ -123,7 +123,7 @@ TEST_F(ProviderLossTest, SlowWriteDataDoesNotOvertakeReceiveOfLostMessage) {
 }
 
 // The outage of the sender ends only once another endpoint of the closing domain has received.
-TEST_F(ProviderLossTest, SlowCloseWaitsForSenderWithoutBlockingItsDomain) {
+TEST_F(ProviderLossTest, CloseWaitsForSenderWithoutBlockingItsDomain) {
   setenv("SPRAY_ADDRESSES", "127.0.0.2", 1);
   FabricNode sender(find_info_with_timeout("20000"));
   unsetenv("SPRAY_ADDRESSES");

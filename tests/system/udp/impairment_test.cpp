@@ -448,7 +448,7 @@ bool is_query_reply_for_placed_data(const Datagram& datagram) {
 }
 
 // `close_delay` starts at the receiver's first reply to a query.
-TEST(CloseTest, SlowCloseAnswersPeerThatLacksAcknowledgement) {
+TEST(CloseTest, CloseAnswersPeerThatLacksAcknowledgement) {
   for (const auto close_delay : {0ms, 1000ms}) {
     test::Host sender(0, make_options(10'000));
     auto receiver = std::make_unique<test::Host>(1024, make_options(10'000));

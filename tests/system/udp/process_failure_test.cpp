@@ -170,7 +170,7 @@ TEST_F(ProcessFailureTest, RestartOnSamePortWithSameKeyTakesNoStalePacket) {
 }
 
 // The timeout exceeds kTestTimeout.
-TEST_F(ProcessFailureTest, SlowKillDoesNotCostTheTimeout) {
+TEST_F(ProcessFailureTest, KillDoesNotCostTheTimeout) {
   check_kill([] {}, 900'000);
 }
 

@@ -80,7 +80,7 @@ TEST(DeterminismTest, MatchesOracleOnRandomPodFabrics) {
 }
 
 TEST(DeterminismTest, MatchesOracleOnRandomGraphs) {
-  check_random_scenarios(fuzz::kFirstGraphSeed, 50, expect_oracle_results);
+  check_random_scenarios(fuzz::kFirstGraphSeed, 100, expect_oracle_results);
 }
 
 // The core links are shorter than a window, as long, and several lookaheads long.

@@ -29,7 +29,7 @@ TEST(RandomScenarioTest, TheIdealTimeHoldsAndTheFilesDoNotDependOnTheThreads) {
 }
 
 TEST(RandomScenarioTest, TheFilesOfGraphsDoNotDependOnTheThreads) {
-  for (std::uint64_t seed = fuzz::kFirstGraphSeed; seed < fuzz::kFirstGraphSeed + 15; ++seed) {
+  for (std::uint64_t seed = fuzz::kFirstGraphSeed; seed < fuzz::kFirstGraphSeed + 30; ++seed) {
     SCOPED_TRACE(seed);
     const engine::Model model(fuzz::generate_scenario(seed));
     ASSERT_NO_THROW(ASSERT_TRUE(run_scenario(model, 1) == run_scenario(model, 2)));
