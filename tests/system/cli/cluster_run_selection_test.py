@@ -201,6 +201,21 @@ class SlowKnownIssueLateHolderTest(SelectionTestCase):
         coordinator.wait_for_log("had another --join|from time 0")
         self.assertIn("from time 0, with 2 injected faults", coordinator.log)
 
+    @unittest.expectedFailure
+    def test_equal_faults_of_a_lost_run_and_its_replacement_both_count(self) -> None:
+        fault = "--token-file=token", *FAULT, "plane=0", "spine=0", "at=1d"
+        processes = self.start_run(0, (0,), *ENDLESS_OPTIONS)
+        self.run_spray("inject", self.address, *fault)
+        self.kill_processes(processes)
+        shutil.rmtree(self.directory / "machine0")
+        self.start_run(0, (1,), *ENDLESS_OPTIONS)
+        self.run_spray("inject", self.address, *fault)
+
+        self.start_worker(0)
+
+        self.wait_for_status("workers: 2")
+        self.assert_fault_count(0, 2)
+
 
 class SlowReplacedWorkersTest(SelectionTestCase):
     def test_a_late_holder_counts_after_a_restart_of_the_coordinator(self) -> None:

@@ -44,6 +44,12 @@ def read_record_stage(path: Path) -> int:
     return stream.read(1)[0]
 
 
+def remove_injection_comment(scenario_text: str) -> str:
+    """Only an unfinished run with injected faults has it."""
+    pattern = r"# Unfinished run \w{16} of scenario \w{16}: the last [1-9]\d* faults are injected\.\n"
+    return re.sub(pattern, "", scenario_text, count=1)
+
+
 class SprayProcess:
     """A running spray command, with its standard error collected."""
 
@@ -301,5 +307,9 @@ class ClusterTestCase(CliTestCase):
         self.assertGreaterEqual(summary.pop("run")["restarts"], min_restart_count, coordinator.log)
         del expected_summary["run"]
         self.assertEqual(summary, expected_summary)
-        for name in ("writes.csv", "throughput.csv", "suspects.csv", "scenario.toml"):
+        for name in ("writes.csv", "throughput.csv", "suspects.csv"):
             self.assertTrue(self.read_file(f"out/{name}") == self.read_file(f"last/{name}"), name)
+        text = self.read_file("out/scenario.toml")
+        if summary["status"] != "finished":
+            text = remove_injection_comment(text)
+        self.assertTrue(text == self.read_file("last/scenario.toml"), "scenario.toml")

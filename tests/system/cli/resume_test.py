@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from cli_testing import PROGRAM, SMALL_SCENARIO, run_program, wait_until
-from cluster_testing import LONG_SCENARIO, SECRET, ClusterTestCase, SprayProcess
+from cluster_testing import LONG_SCENARIO, SECRET, ClusterTestCase, SprayProcess, remove_injection_comment
 
 RUN = ("run", "job.toml", "--output=out", "--threads=1")
 
@@ -158,7 +158,7 @@ class SlowInjectedFaultTest(ClusterTestCase):
 
     def test_a_renamed_run_keeps_its_fault_beside_a_successor(self) -> None:
         self.run_with_fault("out")
-        expected_text = self.read_file("out/scenario.toml")
+        expected_text = remove_injection_comment(self.read_file("out/scenario.toml"))
         coordinator = self.start_coordinator(1, "--resume", "--control")
         (self.directory / "out").rename(self.directory / "renamed")
         self.run_spray(*RUN)
