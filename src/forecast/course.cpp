@@ -16,6 +16,8 @@ enum class DrawPurpose : std::uint32_t { kExcess = 0x666f'7201, kProbability, kF
 // The NICs take a few steps to use a repaired link fully.
 constexpr int kAftermathStepCount = 2;
 
+constexpr std::size_t kMaxOutageCount = 8;  // Of a candidate.
+
 std::uint64_t divide_rounding_up(Picoseconds time, Picoseconds period) {
   return (time + period - Picoseconds{1}) / period;
 }
@@ -129,12 +131,7 @@ void Course::add_steps(const StepLoads& loads, std::uint64_t max_count) {
       !is_healthy && success_count != 0) {
     charge_steps(tracker, state, run, kind.excess, success_count);
   }
-  for (const auto& [fault_class, share] : tracker.get_shares()) {
-    if (job_->is_lossy_class(fault_class)) {
-      lossy_class_ = fault_class;
-      memory_end_step_ = step_ + run.count + job_->count_remembering_steps();
-    }
-  }
+  track_losses(tracker, run, start_ + duration);
   const Picoseconds last_start = start_ + static_cast<std::int64_t>(run.count - 1) * run.period;
   previous_end_ = has_writes ? last_start + duration : previous_end_;
   const Picoseconds next_start =
@@ -160,6 +157,29 @@ void Course::track_aftermath(StepState& state) {
     state.event = StepEvent::kRemembered;
     state.leading_class = lossy_class_;
   }
+}
+
+void Course::track_losses(const IdealTracker& tracker, const StepRun& run, Picoseconds step_end) {
+  const std::uint64_t end_step = step_ + run.count + job_->count_remembering_steps();
+  for (const auto& [fault_class, share] : tracker.get_shares()) {
+    if (job_->is_lossy_class(fault_class)) {
+      lossy_class_ = fault_class;
+      memory_end_step_ = end_step;
+    }
+  }
+  const StepEvent event = run.first.kind.event;
+  // The baselines send no parity, and a replay could fail their steps.
+  if (job_->get_scenario().transport.path_selection != transport::PathSelection::kAdaptive ||
+      event < StepEvent::kUnnoticed || event == StepEvent::kFailure ||
+      tracker.get_leader().fault.get_named_kind() != FaultKind::kDown) {
+    return;
+  }
+  lossy_class_ = tracker.get_leader().fault_class;
+  memory_end_step_ = end_step;
+  if (outages_.size() == kMaxOutageCount) {
+    outages_.erase(outages_.begin());
+  }
+  outages_.push_back({tracker.get_leader(), start_, step_end, end_step});
 }
 
 Course::KindState& Course::get_kind_state(const StepRecord& step) {
@@ -223,6 +243,11 @@ void Course::record_steps(const StepRun& run, const IdealTracker& tracker, KindS
   while (candidates.size() * kind.candidate_stride < kind.step_count + run.count) {
     Candidate& candidate = candidates.emplace_back(
         Candidate{list_steps(candidates.size() * kind.candidate_stride - kind.step_count + 1)});
+    candidate.resume_time = reset_time_;
+    std::ranges::copy_if(outages_, std::back_inserter(candidate.outages),
+                         [&](const MetOutage& outage) {
+                           return candidate.steps.back().index < outage.memory_end_step;
+                         });
     for (const auto& [fault_class, share] : tracker.get_shares()) {
       candidate.class_hash = hash_values(candidate.class_hash, job_->get_fault_type(fault_class),
                                          share.incident_count);
@@ -309,6 +334,8 @@ void Course::restart_job(const ClassifiedIncident& cause, Picoseconds failure_st
   if (config.restart_time.count() != 0) {
     // The NICs have forgotten what they knew.
     recent_steps_.clear();
+    outages_.clear();
+    reset_time_ = resume_time_;
     previous_end_ = Picoseconds{0};
     aftermath_step_count_ = 0;
     memory_end_step_ = 0;

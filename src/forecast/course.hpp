@@ -66,6 +66,7 @@ class Course {
   // Adds up to `max_count` steps that have `loads`.
   void add_steps(const StepLoads& loads, std::uint64_t max_count);
   void track_aftermath(StepState& state);
+  void track_losses(const IdealTracker& tracker, const StepRun& run, Picoseconds step_end);
   KindState& get_kind_state(const StepRecord& step);
   // The number of steps before the next failure, if each has that `probability`.
   std::uint64_t draw_success_count(double probability);
@@ -106,6 +107,8 @@ class Course {
   // The last lossy class, and the first step that no longer remembers its losses.
   std::uint32_t lossy_class_ = 0;
   std::uint64_t memory_end_step_ = 0;
+  std::vector<MetOutage> outages_;  // Oldest first.
+  Picoseconds reset_time_{0};       // Of the last restart that has reset the NICs.
   std::vector<StepRecord> recent_steps_;
   std::uint64_t iteration_count_ = 0;
   bool is_uncertain_ = false;

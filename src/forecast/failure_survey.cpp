@@ -221,7 +221,8 @@ bool FailureSurvey::has_required_probes() const {
 }
 
 Picoseconds FailureSurvey::get_last_start(const Fault& fault) const {
-  return std::min(fault.end - job_->get_scenario().transport.timeout - ideal_time_,
+  // A write fails some time after its timeout, and the fault must last until then.
+  return std::min(fault.end - job_->get_scenario().transport.timeout * 5 / 4 - ideal_time_,
                   job_->get_duration());
 }
 
@@ -419,7 +420,10 @@ FailureSpan FailureSurvey::compute_span(const ProbedIncident& probed, double qua
   if (success_time == kNever) {
     return {std::min(probed.incident.fault.end, job_->get_duration()), failure_count / step_count};
   }
-  const Picoseconds gap = std::max(success_time - failure_time - probe_period_, {});
+  // An incident that fails only the first step that meets it does so at any phase. The job's steps
+  // can start at any time between two other probes.
+  const Picoseconds gap = std::max(
+      success_time - failure_time - (step_count == 1 ? probe_period_ : Picoseconds{0}), {});
   return {failure_time + scale_time(gap, quantile) + Picoseconds{1}, failure_count / step_count,
           gap.count() != 0};
 }

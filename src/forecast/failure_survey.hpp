@@ -102,7 +102,7 @@ class FailureSurvey {
   // A step near `time` that has the pattern, like those before and after it.
   [[nodiscard]] std::optional<std::uint64_t> find_middle_step(Picoseconds time) const;
   [[nodiscard]] Sample make_sample(const Probe& probe, const ProbedIncident& probed) const;
-  // The latest start of a step that `fault` can fail.
+  // The latest start of a step that `fault` lasts long enough to fail.
   [[nodiscard]] Picoseconds get_last_start(const Fault& fault) const;
   // `quantile` selects the end within the range that the probes leave.
   [[nodiscard]] FailureSpan compute_span(const ProbedIncident& probed, double quantile) const;

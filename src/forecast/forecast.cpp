@@ -27,9 +27,11 @@ std::uint64_t count_sample_steps(std::span<const Sample> samples) {
   return count;
 }
 
+constexpr double kNormalQuantile = 1.96;  // At 97.5%.
+
 // Of Student's t at 97.5%; within 2% from 3 degrees of freedom on.
 double get_t_quantile(double degrees_of_freedom) {
-  return 1.96 + (2.37 + 3.7 / degrees_of_freedom) / degrees_of_freedom;
+  return kNormalQuantile + (2.37 + 3.7 / degrees_of_freedom) / degrees_of_freedom;
 }
 
 double compute_half_width(const SamplingError& error) {
@@ -92,9 +94,10 @@ void Forecast::explain_failed_steps(bool is_final) {
 // Only probes can narrow the spread between the courses by much.
 bool Forecast::is_precise() const {
   constexpr double kNegligibleShare = 0.25;
-  const double max_half_width = limits_.precision * std::abs(timeline_.lost_time.mean);
+  const auto [mean, low, high] = compute_lost_time();
+  const double max_half_width = limits_.precision * std::abs(mean);
   return !test_surveys(&FailureSurvey::has_required_probes) &&
-         (compute_lost_time_half_width() <= max_half_width ||
+         (std::max({compute_lost_time_half_width(), mean - low, high - mean}) <= max_half_width ||
           (!test_surveys(&FailureSurvey::has_probes) &&
            compute_half_width(strata_.compute_error(timeline_)) <=
                kNegligibleShare * max_half_width));
@@ -219,13 +222,23 @@ double Forecast::compute_lost_time_half_width() const {
                    course_part * course_part + load_part * load_part);
 }
 
-// The steps' own variation can outweigh what faults cost, so an estimate can be negative.
+// A score interval, like Wilson's: samples that have met too few of some rare slow steps give too
+// low a mean and too low a variance together. The steps' own variation can outweigh what faults
+// cost, so an estimate can be negative.
 Interval Forecast::compute_lost_time() const {
-  const double half_width = compute_lost_time_half_width();
+  const double symmetric_half_width = compute_lost_time_half_width();
+  const double squared_width = symmetric_half_width * symmetric_half_width;
+  const double squared_quantile = kNormalQuantile * kNormalQuantile;
+  const double shift = squared_width == 0.0
+                           ? 0.0
+                           : squared_quantile * squared_quantile / 2 *
+                                 strata_.compute_error(timeline_).third_moment / squared_width;
+  const double half_width = std::sqrt(squared_width + shift * shift);
   const double mean = timeline_.lost_time.mean;
+  const double low = mean + shift - half_width;
   const double max_time = std::max(mean, static_cast<double>(job_.get_duration().count()));
-  return {mean, mean < 0.0 ? mean - half_width : std::max(mean - half_width, 0.0),
-          std::min(mean + half_width, max_time)};
+  return {mean, mean < 0.0 ? low : std::max(low, 0.0),
+          std::min(mean + shift + half_width, max_time)};
 }
 
 Interval Forecast::compute_restart_count() const {

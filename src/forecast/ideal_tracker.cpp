@@ -322,36 +322,38 @@ IdealTracker::Overrun IdealTracker::compute_overrun(const metrics::ResourceLoad*
   const Picoseconds overrun =
       std::max(add_saturating(delay, load->fault_free_end - loads_->ideal_time),
                load->compute_chain_delay(scenario, job_->get_topology(), faults));
-  if (overrun == kNever || has_fatal_outage(*load, faults, delay)) {
-    return {true, std::min(overrun, timeout)};
+  const std::optional<Picoseconds> remaining_time = find_fatal_outage(*load, faults, delay);
+  if (overrun == kNever || remaining_time) {
+    // The timeout of an early busy period expires while the step computes.
+    return {true, remaining_time >= timeout ? Picoseconds{0} : std::min(overrun, timeout)};
   }
   return {false, overrun};
 }
 
 // A crash ends the host's open writes. Any other fault must stop the resource for a whole timeout.
-bool IdealTracker::has_fatal_outage(const metrics::ResourceLoad& load,
-                                    const metrics::StepFaults& faults, Picoseconds delay) const {
+std::optional<Picoseconds> IdealTracker::find_fatal_outage(const metrics::ResourceLoad& load,
+                                                           const metrics::StepFaults& faults,
+                                                           Picoseconds delay) const {
   const Scenario& scenario = job_->get_scenario();
-  const Picoseconds first_start = load.periods.front().start;
-  const Picoseconds end = add_saturating(delay, load.fault_free_end);
-  if (std::ranges::any_of(faults.faults, [&](const Fault* fault) {
-        return fault->kind == FaultKind::kCrash && fault->start - start_ < end &&
-               fault->end - start_ > first_start;
-      })) {
-    return true;
-  }
   const Picoseconds timeout = scenario.transport.timeout;
+  const Picoseconds end = add_saturating(delay, load.fault_free_end);
+  const auto is_crash = [&](const Fault* fault) {
+    return fault->kind == FaultKind::kCrash && fault->start - start_ < end &&
+           fault->end - start_ > load.periods.front().start;
+  };
   // `delay` is that of the last busy period.
-  if (delay < timeout && load.periods.size() == 1) {
-    return false;
+  if (delay < timeout && load.periods.size() == 1 &&
+      std::ranges::none_of(faults.faults, is_crash)) {
+    return std::nullopt;
   }
   const metrics::StepFaults no_faults;
   metrics::ResourceTimeline fault_free(scenario, job_->get_topology(), no_faults, load.resource);
   metrics::ResourceTimeline timeline(scenario, job_->get_topology(), faults, load.resource);
-  return std::ranges::any_of(faults.faults, [&](const Fault* fault) {
+  std::optional<Picoseconds> remaining_time;
+  for (const Fault* const fault : faults.faults) {
     const Picoseconds outage_start = find_outage_start(*fault, start_) - start_;
-    if (fault->end - start_ - std::max(outage_start, {}) < timeout) {
-      return false;
+    if (!is_crash(fault) && fault->end - start_ - std::max(outage_start, {}) < timeout) {
+      continue;
     }
     // The first busy period that the outage can reach. Other faults can prolong the last one.
     const auto period = std::ranges::partition_point(
@@ -364,8 +366,15 @@ bool IdealTracker::has_fatal_outage(const metrics::ResourceLoad& load,
         .wire_size = 1,
         .forwarding_delay = Picoseconds{0},
         .distance = scenario.fabric.get_max_distance()};
-    return byte.start < end && timeline.compute_finish_time(byte) - byte.start >= timeout;
-  });
+    if (is_crash(fault) ||
+        (byte.start < end && timeline.compute_finish_time(byte) - byte.start >= timeout)) {
+      remaining_time = std::max(remaining_time.value_or(Picoseconds{0}),
+                                loads_->ideal_time - load.fault_free_end +
+                                    fault_free.compute_finish_time(load.periods.back()) -
+                                    fault_free.compute_finish_time(*period));
+    }
+  }
+  return remaining_time;
 }
 
 // An overrun that no incident gives alone belongs to the latest one on its connection, and such a
@@ -414,10 +423,9 @@ StepState IdealTracker::classify_step(Picoseconds previous_end) {
     const Fault& fault = incident.get_fault();
     const Picoseconds outage_start =
         is_fast_flap(fault) ? fault.start : find_outage_start(fault, start_);
-    const StepEvent event = outage_start > start_ ? StepEvent::kOnset
-                            : fault.is_silent && outage_start >= previous_end
-                                ? StepEvent::kUnnoticed
-                                : StepEvent::kSteady;
+    const StepEvent event = outage_start > start_          ? StepEvent::kOnset
+                            : outage_start >= previous_end ? StepEvent::kUnnoticed
+                                                           : StepEvent::kSteady;
     if (incident.is_ranked && event > state.event) {
       state.event = event;
       leader_ = &incident;

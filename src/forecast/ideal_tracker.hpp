@@ -19,7 +19,7 @@ enum class StepEvent : std::uint8_t {
   kRemembered,  // No fault is in effect, but the NICs still remember the losses of one.
   kAftermath,   // No fault is in effect, but one was in a recent step, or flaps.
   kSteady,      // The NICs have had the chance to learn of every fault.
-  kUnnoticed,   // A silent fault has started since the previous step.
+  kUnnoticed,   // A fault has started since the previous step. A signal reaches only some NICs.
   kOnset,       // A fault starts inside the step.
   kStall,       // Faults take most of the step's ideal time.
   kFailure
@@ -127,8 +127,11 @@ class IdealTracker {
   void rank_incident(ActiveIncident& incident);
   [[nodiscard]] Overrun compute_overrun(const metrics::ResourceLoad* load,
                                         std::span<ActiveIncident* const> incidents);
-  [[nodiscard]] bool has_fatal_outage(const metrics::ResourceLoad& load,
-                                      const metrics::StepFaults& faults, Picoseconds delay) const;
+  // The fault-free time from the end of the first busy period that fails to that of the step.
+  // Nothing if none fails.
+  [[nodiscard]] std::optional<Picoseconds> find_fatal_outage(const metrics::ResourceLoad& load,
+                                                             const metrics::StepFaults& faults,
+                                                             Picoseconds delay) const;
   [[nodiscard]] bool is_fast_flap(const Fault& fault) const;
   [[nodiscard]] ActiveIncident* find_leader(Overrun overrun) const;
   [[nodiscard]] StepState classify_step(Picoseconds previous_end);

@@ -318,6 +318,23 @@ bool Job::can_connection_overrun(const StepLoads& loads, int plane_count) const 
              static_cast<double>(loads.ideal_time.count());
 }
 
+double Job::compute_busy_share(BlockPattern pattern) const {
+  const StepLoads& loads = get_pattern_loads(pattern);
+  const metrics::StepFaults no_faults;
+  Picoseconds max_time{0};
+  for (const ResourceLoad& load : loads.loads) {
+    metrics::ResourceTimeline timeline(get_scenario(), topology_, no_faults, load.resource);
+    Picoseconds time{0};
+    for (const Demand& period : load.periods) {
+      time += timeline.compute_finish_time(period) - period.start;
+    }
+    max_time = std::max(max_time, time);
+  }
+  return std::min(static_cast<double>(max_time.count()) /
+                      static_cast<double>(std::max(loads.ideal_time, Picoseconds{1}).count()),
+                  1.0);
+}
+
 const StepLoads& Job::get_typical_loads(std::uint64_t step) const {
   const auto entry = slice_loads_.find(get_pattern(step));
   return entry == slice_loads_.end() ? get_pattern_loads(get_pattern(step))

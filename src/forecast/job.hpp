@@ -91,6 +91,9 @@ class Job {
                                    Picoseconds end) const;
   // Those of the first step that has `pattern`.
   [[nodiscard]] const StepLoads& get_pattern_loads(BlockPattern pattern) const;
+  // The part of that step's ideal time in which its busiest resource carries data. The rest is
+  // computation or latency, to which the transport adds nothing in proportion.
+  [[nodiscard]] double compute_busy_share(BlockPattern pattern) const;
   // Those of some step with the pattern of `step`. If the steps draw their traffic, each slice of
   // the job has another one's.
   [[nodiscard]] const StepLoads& get_typical_loads(std::uint64_t step) const;

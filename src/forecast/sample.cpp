@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "base/error.hpp"
 #include "forecast/incident_stream.hpp"
@@ -48,6 +49,8 @@ ClassifiedIncident skip_earlier_flaps(ClassifiedIncident incident, Picoseconds t
 // The NICs remember a loss for far longer than a warm-up, and send more parity meanwhile. So the
 // first step of a sample replays the latest faults of that time that lose packets all along.
 constexpr std::size_t kMaxReplayedCount = 16;
+// That step loses as many packets as all remembered ones did, up to this share.
+constexpr double kMaxReplayedProbability = 0.25;
 
 // Collects the faults of one sample.
 class FaultCollector {
@@ -63,6 +66,7 @@ class FaultCollector {
       history_start_ -= Picoseconds{static_cast<std::int64_t>(
           std::min(step_count * static_cast<double>(get_step_period(sample).count()),
                    static_cast<double>(start_time_.count())))};
+      history_start_ = std::min(std::max(history_start_, sample.resume_time), min_end_time_);
     }
   }
 
@@ -80,7 +84,10 @@ class FaultCollector {
     }
     if (incident.fault.end > min_end_time_) {
       skip_earlier_flaps(incident, min_end_time_).append_faults(sample_->faults);
-    } else if (is_lossy(incident.fault)) {
+    }
+    // A flap that is still in effect meets the warm-up anyway.
+    if (is_lossy(incident.fault) && count_remembered_steps(incident.fault) > 0 &&
+        (incident.fault.kind != FaultKind::kFlap || incident.fault.end <= min_end_time_)) {
       history_.push_back(incident);
     }
     if (history_.size() > kMaxReplayedCount) {
@@ -98,6 +105,8 @@ class FaultCollector {
         std::max(sample_->steps.front().ideal_time, Picoseconds{kMaxReplayedCount});
     for (std::int64_t index = 0; ClassifiedIncident & incident : history_) {
       Fault& fault = incident.fault;
+      fault.probability = std::clamp(fault.probability * count_remembered_steps(fault), 0.0,
+                                     std::max(fault.probability, kMaxReplayedProbability));
       fault.start = start_time_;
       fault.end = start_time_ + duration;
       if (fault.kind == FaultKind::kFlap) {
@@ -110,7 +119,35 @@ class FaultCollector {
     }
   }
 
+  // One in each step, at its phase in the job.
+  void replay_outages() {
+    const Picoseconds period = get_step_period(*sample_);
+    std::int64_t position = static_cast<std::int64_t>(sample_->warm_up_count) - 2;
+    for (const MetOutage& outage : sample_->outages | std::views::reverse) {
+      if (position < static_cast<std::int64_t>(kMinOutageWarmUpCount) - 2) {
+        return;
+      }
+      if (outage.incident.fault.end <= min_end_time_) {
+        ClassifiedIncident incident = outage.incident;
+        Fault& fault = incident.fault;
+        const Picoseconds shift = start_time_ + position-- * period - outage.step_start;
+        fault.start = std::max(fault.start, outage.step_start - period / 2);
+        fault.end = std::min(fault.end, outage.step_end) + shift;
+        fault.start += shift;
+        incident.append_faults(sample_->faults);
+      }
+    }
+  }
+
  private:
+  // The steps before the sample's first in which `fault` was in effect, as far as it remembers.
+  [[nodiscard]] double count_remembered_steps(const Fault& fault) const {
+    const Picoseconds duration =
+        std::min(fault.end, min_end_time_) - std::max(fault.start, history_start_);
+    return static_cast<double>(duration.count()) /
+           static_cast<double>(std::max(get_step_period(*sample_), Picoseconds{1}).count());
+  }
+
   Sample* sample_;
   Picoseconds start_time_;
   Picoseconds min_end_time_;  // Of a fault that the sample's NICs can notice.
@@ -142,6 +179,7 @@ void assign_faults(const Job& job, std::span<Sample> samples) {
     }
   }
   std::ranges::for_each(collectors, &FaultCollector::replay_history);
+  std::ranges::for_each(collectors, &FaultCollector::replay_outages);
 }
 
 void assign_own_loads(const Job& job, std::span<Sample> samples) {

@@ -15,6 +15,7 @@ static_assert(Candidate::kMaxStepCount <= sweep::RunResult::kMaxListedStepCount)
 
 constexpr std::uint32_t kPooledType = UINT32_MAX;
 constexpr std::uint32_t kSampleDraws = 0x7374'7201;
+constexpr std::uint32_t kWarmUpDraws = 0x7374'7202;
 
 // A kind's share of the steps times the guessed deviation, from which it has its own stratum.
 constexpr double kMinStratumImportance = 0.04;
@@ -54,15 +55,16 @@ StepKind get_control_kind(BlockPattern pattern) { return {.pattern = pattern}; }
 
 // Failures are pooled apart from the other steps, since they decide the restarts.
 StepKind get_pooled_kind(const StepKind& kind) {
-  return {kind.pattern, kind.event == StepEvent::kFailure ? kind.event : StepEvent::kSteady,
-          kPooledType};
+  return kind.event == StepEvent::kFailure
+             ? StepKind{kind.pattern, kind.event, kPooledType, kind.has_overrun}
+             : StepKind{kind.pattern, StepEvent::kSteady, kPooledType};
 }
 
 // How much the excess of such steps may vary, before any sample. The transport reacts in round
 // trips, and it uses the remaining capacity up to a share.
-double guess_deviation(const Job& job, StepEvent event, double ideal_time, double overrun) {
+double guess_deviation(const Job& job, StepEvent event, double busy_time, double overrun) {
   const double round_trip = convert_time(job.get_scenario().fabric.get_unloaded_round_trip());
-  const double noise = 0.01 * ideal_time + 0.1 * round_trip;
+  const double noise = 0.01 * busy_time + 0.1 * round_trip;
   switch (event) {
     case StepEvent::kHealthy:
     case StepEvent::kRemembered:
@@ -79,11 +81,6 @@ double guess_deviation(const Job& job, StepEvent event, double ideal_time, doubl
     default:
       return 2 * noise + 0.1 * convert_time(job.get_scenario().transport.timeout);
   }
-}
-
-double guess_deviation(const Job& job, const StepKind& kind, const KindTotals& totals) {
-  return guess_deviation(job, kind.event, totals.ideal_time / totals.step_count,
-                         totals.overrun / totals.step_count);
 }
 
 }  // namespace
@@ -110,6 +107,16 @@ double Strata::WeightedValues::sum_squared_deviations() const {
   return sum;
 }
 
+// That of get_mean.
+double Strata::WeightedValues::compute_mean_third_moment() const {
+  double sum = 0.0;
+  for (const auto& [value, value_weight] : values) {
+    const double deviation = value_weight / weight * (value - get_mean());
+    sum += deviation * square(deviation);
+  }
+  return sum;
+}
+
 double Strata::StepGroup::get_weight() const {
   const auto count = static_cast<double>(positions.size());
   return count / (1 + (count - 1) * kStepCorrelation);
@@ -118,6 +125,9 @@ double Strata::StepGroup::get_weight() const {
 // The error of the short warm-ups would otherwise stay, however many samples follow.
 void Strata::Stratum::add_observation(const Observation& observation) {
   constexpr double kMinRemainingWeight = 6;
+  std::erase_if(observations, [&](const Observation& other) {
+    return other.step == observation.step && other.warm_up_count < observation.warm_up_count;
+  });
   observations.push_back(observation);
   const auto is_superseded = [&](const Observation& other) {
     return 2 * other.warm_up_count < observation.warm_up_count;
@@ -130,25 +140,38 @@ void Strata::Stratum::add_observation(const Observation& observation) {
     std::erase_if(observations, is_superseded);
   }
   excesses = warm_up_inverses = {};
-  for (const auto& [excess, weight, warm_up_count] : observations) {
+  for (const auto& [excess, weight, warm_up_count, step] : observations) {
     excesses.add_value(excess, weight);
     warm_up_inverses.add_value(1.0 / static_cast<double>(warm_up_count), weight);
   }
 }
 
+double Strata::guess_step_deviation(const StepKind& kind, const KindTotals& totals) const {
+  const double busy_time = busy_shares_.at(kind.pattern) * totals.ideal_time / totals.step_count;
+  return guess_deviation(*job_, kind.event, busy_time, totals.overrun / totals.step_count);
+}
+
 void Strata::add_strata(const Timeline& timeline) {
-  const Job& job = *job_;
   const std::size_t earlier_count = strata_.size();
   double total_importance = 0.0;
   for (const auto& [kind, totals] : timeline.kinds) {
+    if (!busy_shares_.contains(kind.pattern)) {
+      busy_shares_[kind.pattern] = job_->compute_busy_share(kind.pattern);
+    }
     total_importance += kind.event == StepEvent::kHealthy
                             ? 0.0
-                            : totals.step_count * guess_deviation(job, kind, totals);
+                            : totals.step_count * guess_step_deviation(kind, totals);
   }
   const auto add_steps = [&](const StepKind& kind, const KindTotals& totals, double deviation) {
     const auto [entry, is_new] = indices_.emplace(kind, strata_.size());
     if (is_new) {
-      strata_.push_back({kind.pattern, kind.event == StepEvent::kHealthy});
+      strata_.push_back(
+          {kind.pattern, kind.event == StepEvent::kHealthy, kind.event == StepEvent::kFailure});
+      // A failure before the last busy period cancels the writes that wait for it, which may be
+      // all.
+      if (kind.event == StepEvent::kFailure && !kind.has_overrun) {
+        strata_.back().unsampled_deviation = totals.ideal_time / totals.step_count / 2;
+      }
     }
     if (entry->second >= earlier_count) {
       add_candidates(entry->second, totals, deviation);
@@ -159,9 +182,9 @@ void Strata::add_strata(const Timeline& timeline) {
       continue;
     }
     add_steps(get_control_kind(kind.pattern), totals,
-              guess_deviation(job, get_control_kind(kind.pattern), totals));
+              guess_step_deviation(get_control_kind(kind.pattern), totals));
     if (kind.event != StepEvent::kHealthy) {
-      const double deviation = guess_deviation(job, kind, totals);
+      const double deviation = guess_step_deviation(kind, totals);
       const bool is_important =
           totals.step_count * deviation >= kMinStratumImportance * total_importance;
       add_steps(is_important || indices_.contains(kind) ? kind : get_pooled_kind(kind), totals,
@@ -223,16 +246,21 @@ std::vector<double> Strata::count_steps(const Timeline& timeline) const {
 double Strata::estimate_variance(const Stratum& stratum) const {
   const auto count = static_cast<double>(stratum.excesses.values.size());
   if (count == 0) {
-    return square(stratum.prior_deviation);
+    return square(stratum.prior_deviation + stratum.unsampled_deviation);
   }
   double prior_variance = square(kPriorDeviationShare * stratum.prior_deviation);
   if (const Stratum* const control = find_control(stratum.pattern);
-      control != nullptr && !stratum.is_control) {
+      control != nullptr && !stratum.is_control && !stratum.is_failure) {
     prior_variance +=
         square(kPriorVariation * (stratum.excesses.get_mean() - control->excesses.get_mean()));
   }
   return (stratum.excesses.sum_squared_deviations() + kPriorValueCount * prior_variance) /
          (count - 1 + kPriorValueCount);
+}
+
+std::size_t Strata::count_warm_up_steps() const {
+  return std::min(kWarmUpCount + drawn_step_count_ / kStepsPerFurtherWarmUp,
+                  Candidate::kMaxStepCount / 2);
 }
 
 const Candidate* Strata::find_next_candidate(std::size_t index) const {
@@ -251,8 +279,9 @@ const Candidate* Strata::find_next_candidate(std::size_t index) const {
     position -= stratum.candidates[first].weight;
   }
   for (std::size_t offset = 0; offset < count; ++offset) {
-    if (const Candidate& candidate = stratum.candidates[(first + offset) % count];
-        !stratum.drawn_steps.contains(candidate.steps.back().index)) {
+    const Candidate& candidate = stratum.candidates[(first + offset) % count];
+    if (const auto entry = stratum.drawn_steps.find(candidate.steps.back().index);
+        entry == stratum.drawn_steps.end() || 2 * entry->second < count_warm_up_steps()) {
       return &candidate;
     }
   }
@@ -267,18 +296,24 @@ std::optional<Sample> Strata::make_next_sample(std::size_t index) const {
   }
   const std::span<const StepRecord> steps = candidate->steps;
   const StepRecord& last = steps.back();
-  const bool is_long = last.ideal_time > kLongStepRoundTripCount *
-                                             job_->get_scenario().fabric.get_unloaded_round_trip();
-  std::size_t warm_up_count =
-      std::min((is_long ? 1 : kWarmUpCount) + drawn_step_count_ / kStepsPerFurtherWarmUp,
-               Candidate::kMaxStepCount / 2);
+  const bool is_long =
+      busy_shares_.at(last.kind.pattern) * last.ideal_time >
+      kLongStepRoundTripCount * job_->get_scenario().fabric.get_unloaded_round_trip();
+  const bool replays_outages = !stratum.is_control && !is_long && !candidate->outages.empty();
+  std::size_t warm_up_count = std::max(count_warm_up_steps() - (is_long ? 1 : 0),
+                                       replays_outages ? kMinOutageWarmUpCount : 0);
   const std::size_t max_measured_count = std::max(
       warm_up_count, is_long ? 1 : (stratum.is_control ? kControlStepCount : kMeasuredStepCount));
+  // NICs with few packets scan their links only in every few steps, counted from the first.
+  warm_up_count += hash_values(job_->get_scenario().seed, kWarmUpDraws, last.index, warm_up_count) %
+                   (warm_up_count / 2 + 1);
   // The steps before it are measured too while they have faults, since their warm-up is paid for.
-  // Only the last step's start is exact, and the events from kOnset on depend on that.
+  // Only the last step's start is exact, and the events from kOnset on depend on that. Those
+  // before a periodic block would all have one phase of its period.
   const auto is_measurable = [&](const StepRecord& step) {
-    return stratum.is_control ||
-           (step.kind.event != StepEvent::kHealthy && step.kind.event < StepEvent::kOnset);
+    return step.kind.pattern == last.kind.pattern &&
+           (stratum.is_control ||
+            (step.kind.event != StepEvent::kHealthy && step.kind.event < StepEvent::kOnset));
   };
   std::size_t measured_count = 1;
   while (measured_count < max_measured_count && measured_count + warm_up_count < steps.size() &&
@@ -287,7 +322,11 @@ std::optional<Sample> Strata::make_next_sample(std::size_t index) const {
   }
   warm_up_count = std::min(warm_up_count, steps.size() - measured_count);
   const auto selection = steps.last(warm_up_count + measured_count);
-  return Sample{{selection.begin(), selection.end()}, warm_up_count, stratum.is_control};
+  return Sample{.steps = {selection.begin(), selection.end()},
+                .warm_up_count = warm_up_count,
+                .is_control = stratum.is_control,
+                .resume_time = candidate->resume_time,
+                .outages = candidate->outages};
 }
 
 std::vector<Strata::StepGroup> Strata::group_steps(const Sample& sample) const {
@@ -332,16 +371,21 @@ std::vector<Sample> Strata::draw_samples(const Timeline& timeline, std::uint64_t
   }
   std::vector<Sample> samples;
   while (true) {
-    std::size_t best = 0;
-    double best_gain = 0.0;
+    std::vector<double> gains(strata_.size());
+    bool has_unsampled_stratum = false;
     for (std::size_t index = 0; index < strata_.size(); ++index) {
       const std::optional<Sample> sample = make_next_sample(index);
-      if (const double gain = sample ? compute_gain(*sample, step_counts, weights) : 0.0;
-          gain > best_gain) {
-        best = index;
-        best_gain = gain;
+      gains[index] = sample ? compute_gain(*sample, step_counts, weights) : 0.0;
+      has_unsampled_stratum |= gains[index] > 0.0 && weights[index] == 0;
+    }
+    // The many steps that only remember a fault would leave no sample for the few that meet it.
+    for (const auto& [kind, index] : indices_) {
+      if (has_unsampled_stratum && kind.event == StepEvent::kRemembered && weights[index] != 0) {
+        gains[index] = 0.0;
       }
     }
+    auto best = static_cast<std::size_t>(std::ranges::max_element(gains) - gains.begin());
+    const double best_gain = gains[best];
     // A stratum's values mean nothing without those of its control.
     if (const std::size_t control = *find_stratum(get_control_kind(strata_[best].pattern));
         weights[control] == 0) {
@@ -355,13 +399,13 @@ std::vector<Sample> Strata::draw_samples(const Timeline& timeline, std::uint64_t
     }
     step_budget -= sample.steps.size();
     ++strata_[best].drawn_count;
-    drawn_step_count_ += sample.steps.size();
     for (const StepGroup& group : group_steps(sample)) {
       weights[group.stratum] += group.get_weight();
       for (const std::size_t position : group.positions) {
-        strata_[group.stratum].drawn_steps.insert(sample.steps[position].index);
+        strata_[group.stratum].drawn_steps[sample.steps[position].index] = count_warm_up_steps();
       }
     }
+    drawn_step_count_ += sample.steps.size();
     samples.push_back(std::move(sample));
   }
 }
@@ -392,8 +436,9 @@ std::vector<StepRecord> Strata::add_results(const Sample& sample,
     const auto count = static_cast<double>(group.positions.size());
     Stratum& stratum = strata_[group.stratum];
     stratum.failure_shares.add_value(failure_count / count, group.get_weight());
-    stratum.add_observation(
-        {excess / count, group.get_weight(), std::max<std::size_t>(sample.warm_up_count, 1)});
+    stratum.add_observation({excess / count, group.get_weight(),
+                             std::max<std::size_t>(sample.warm_up_count, 1),
+                             sample.steps[group.positions.back()].index});
   }
   return failed_steps;
 }
@@ -475,21 +520,43 @@ double Strata::compute_drift_deviation(const Timeline& timeline,
   return deviation;
 }
 
+// After the first fault, the steps deviate from the healthy mean in another order than without it.
+double Strata::compute_healthy_variance(const Timeline& timeline) const {
+  double variance = 0.0;
+  bool has_fault = false;
+  for (const auto& [kind, totals] : timeline.kinds) {
+    has_fault |= kind.event != StepEvent::kHealthy;
+    if (const Stratum* const control = find_control(kind.pattern)) {
+      variance +=
+          totals.step_count * control->excesses.sum_squared_deviations() / control->excesses.weight;
+    }
+  }
+  return has_fault ? variance : 0.0;
+}
+
 // The degrees of freedom are those of Welch and Satterthwaite.
 SamplingError Strata::compute_error(const Timeline& timeline) const {
   const std::vector<double> step_counts = count_steps(timeline);
   double variance = square(compute_history_deviation(step_counts)) +
-                    square(compute_drift_deviation(timeline, step_counts));
+                    square(compute_drift_deviation(timeline, step_counts)) +
+                    compute_healthy_variance(timeline);
+  double third_moment = 0.0;
   double divisor = 0.0;
   for (std::size_t index = 0; index < strata_.size(); ++index) {
     const auto count = static_cast<double>(strata_[index].excesses.values.size());
     const double part =
         square(step_counts[index]) * estimate_variance(strata_[index]) *
         (count == 0 ? kUnsampledVarianceFactor : 1 / strata_[index].excesses.weight);
-    variance += part;
+    // Which steps lose a packet differs between a sample and the job, so measuring all leaves this.
+    variance +=
+        part +
+        (strata_[index].is_control ? 0.0 : step_counts[index] * estimate_variance(strata_[index]));
+    third_moment += (strata_[index].is_control ? -1 : 1) * step_counts[index] *
+                    square(step_counts[index]) *
+                    strata_[index].excesses.compute_mean_third_moment();
     divisor += square(part) / (count + 2);
   }
-  return {variance, divisor == 0.0 ? 1.0 : square(variance) / divisor};
+  return {variance, divisor == 0.0 ? 1.0 : square(variance) / divisor, third_moment};
 }
 
 }  // namespace spray::forecast

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -16,6 +15,7 @@ namespace spray::forecast {
 struct SamplingError {
   double variance = 0.0;
   double degrees_of_freedom = 0.0;
+  double third_moment = 0.0;  // Positive if rare steps have a large part of the loss.
 };
 
 // For a step without samples: it costs its ideal time, and fails if that says so.
@@ -57,6 +57,7 @@ class Strata {
     void add_value(double value, double value_weight);
     [[nodiscard]] double get_mean() const { return weighted_sum / weight; }
     [[nodiscard]] double sum_squared_deviations() const;
+    [[nodiscard]] double compute_mean_third_moment() const;
   };
 
   // The measured steps of a sample that give one value.
@@ -71,14 +72,18 @@ class Strata {
     double excess;
     double weight;
     std::size_t warm_up_count;
+    std::uint64_t step;  // The index of its last one.
   };
 
   struct Stratum {
     BlockPattern pattern = 0;
     bool is_control = false;  // The healthy steps of `pattern`, which all others are compared with.
+    bool is_failure = false;
     double prior_deviation = 0.0;
-    std::vector<Candidate> candidates{};    // Similar ones are adjacent.
-    std::set<std::uint64_t> drawn_steps{};  // The indices of the measured steps.
+    double unsampled_deviation = 0.0;     // Adds to that until the first value.
+    std::vector<Candidate> candidates{};  // Similar ones are adjacent.
+    // By the index of a measured step: count_warm_up_steps when it was drawn.
+    std::map<std::uint64_t, std::size_t> drawn_steps{};
     std::uint64_t drawn_count = 0;
     WeightedValues excesses{};  // The time beyond the ideal one with faults.
     WeightedValues failure_shares{};
@@ -88,6 +93,9 @@ class Strata {
     void add_observation(const Observation& observation);
   };
 
+  [[nodiscard]] double guess_step_deviation(const StepKind& kind, const KindTotals& totals) const;
+  // For the next sample of short steps.
+  [[nodiscard]] std::size_t count_warm_up_steps() const;
   void add_candidates(std::size_t index, const KindTotals& totals, double prior_deviation);
   [[nodiscard]] std::optional<std::size_t> find_stratum(const StepKind& kind) const;
   [[nodiscard]] const Stratum* find_control(BlockPattern pattern) const;
@@ -99,18 +107,21 @@ class Strata {
   [[nodiscard]] double compute_history_deviation(std::span<const double> step_counts) const;
   [[nodiscard]] double compute_drift_deviation(const Timeline& timeline,
                                                std::span<const double> step_counts) const;
+  [[nodiscard]] double compute_healthy_variance(const Timeline& timeline) const;
   [[nodiscard]] StepCost estimate_cost(const StepKind& kind, Picoseconds ideal_time) const;
   // The variance that `sample` removes from the lost time, for each of its steps. `step_counts` and
   // `weights`, of the values so far, are by stratum.
   [[nodiscard]] double compute_gain(const Sample& sample, std::span<const double> step_counts,
                                     std::span<const double> weights) const;
-  // These return nothing once every candidate of stratum `index` has been drawn.
+  // These return nothing once every candidate of stratum `index` has been drawn with at least
+  // half of the current warm-up.
   [[nodiscard]] const Candidate* find_next_candidate(std::size_t index) const;
   [[nodiscard]] std::optional<Sample> make_next_sample(std::size_t index) const;
 
   const Job* job_;
   std::vector<Stratum> strata_;
   std::map<StepKind, std::size_t> indices_;  // Into `strata_`.
+  std::map<BlockPattern, double> busy_shares_;
   std::uint64_t drawn_step_count_ = 0;
 };
 

@@ -35,6 +35,14 @@ struct StepRecord {
   StepKind kind;
 };
 
+// An outage that a step met before the NICs knew of it, so that they may have lost packets.
+struct MetOutage {
+  ClassifiedIncident incident;
+  Picoseconds step_start;
+  Picoseconds step_end;
+  std::uint64_t memory_end_step;  // The first that no longer remembers those losses.
+};
+
 // A step that a sample can end with.
 struct Candidate {
   static constexpr std::size_t kMaxStepCount = 48;
@@ -42,6 +50,8 @@ struct Candidate {
   std::vector<StepRecord> steps;  // Consecutive, since the last restart; the step is the last.
   std::uint64_t class_hash = 0;   // Of the classes that are in effect, and their incident counts.
   double weight = 1.0;            // The steps that it stands for.
+  Picoseconds resume_time{0};     // Of the last restart.
+  std::vector<MetOutage> outages{};  // The latest that the step remembers, oldest first.
 };
 
 struct Estimate {

@@ -1,4 +1,4 @@
-"""Forecasts of a baseline whose connections are hashed onto a dead link."""
+"""Forecasts of failures and losses that the ideal times do not show."""
 
 import json
 
@@ -20,6 +20,54 @@ fault = [
   { target = "fabric-link", leaf = 1, spine = 1, kind = "down", at = "150s", duration = "60s" },
 ]
 """
+LOSSY_CORE_SCENARIO = """
+seed = 112
+job = { steps = 150 }
+output = { writes = false }
+traffic = [{ pattern = "broadcast", size = "128KiB", name = "block-0" }]
+[fabric]
+hosts = 12
+nics_per_host = 2
+planes = 4
+nics_per_leaf = 8
+spines = 2
+cabling = "rail-optimized"
+pods = 3
+cores = 1
+core_link_delay = "10us"
+core_link_rate = "25Gbps"
+[[fault]]
+target = "core-link"
+kind = "drop"
+probability = 0.02
+at = "9942.5ms"
+count = 2
+stagger = "9s"
+duration = "8s"
+[[fault]]
+target = "leaf"
+kind = "degrade"
+rate = "25Gbps"
+at = "7389.5ms"
+count = 2
+stagger = "9s"
+duration = "2s"
+"""
+
+
+class LossyLinkForecastTest(CliTestCase):
+    def test_interval_holds_the_cost_of_lossy_core_links(self) -> None:
+        self.write_file("job.toml", LOSSY_CORE_SCENARIO)
+        self.run_spray("run", "job.toml", "--output=out", "--control", "--threads=2")
+        steps = self.read_summary("out")["steps"]
+        expected_ns = sum(step["slowest_ns"] - step["control_slowest_ns"] for step in steps)
+
+        options = ("--duration=45s", "--samples=100", "--output=forecast", "--threads=2")
+        self.run_spray("forecast", "job.toml", *options)
+
+        interval = json.loads(self.read_file("forecast/forecast.json"))["lost_ns"]
+        self.assertLessEqual(interval["low"], expected_ns)
+        self.assertLessEqual(expected_ns, interval["high"])
 
 
 class HashedLinkForecastTest(CliTestCase):
@@ -46,6 +94,18 @@ class HashedLinkForecastTest(CliTestCase):
 
         self.assertEqual(self.count_restarts(traffic, 'at = "50200ms", duration = "400ms"'), 0)
         self.assertEqual(self.count_restarts(traffic, 'at = "50500ms", duration = "400ms"'), 1)
+
+    def test_an_outage_fails_steps_until_its_end(self) -> None:
+        outages = "target = 'fabric-link', kind = 'down', silent = true, at = '1s', duration = '1.37s', count = 4, stagger = '2.03s'"
+        self.write_file("job.toml", f"{FABRIC}traffic = [{{ pattern = 'all-reduce', algorithm = 'tree', size = '128KiB' }}]\nfault = [{{ {outages} }}]")
+        options = ("job.toml", "--set=job={compute_time='100ms'}", "--set=transport.timeout=10ms", "--threads=2")
+        self.run_spray("run", *options, "--set=job.steps=100", "--output=run", expected_status=1)
+        expected_count = sum(step["failed_writes"] != 0 for step in self.read_summary("run")["steps"])
+
+        self.run_spray("forecast", *options, "--duration=10s", "--samples=100", "--output=out")
+
+        restarts = json.loads(self.read_file("out/forecast.json"))["restarts"]
+        self.assertAlmostEqual(restarts["estimate"], expected_count, delta=1)
 
     def test_a_probe_meets_the_outage_at_the_phase_of_the_step(self) -> None:
         traffic = (

@@ -360,6 +360,113 @@ TEST(SamplingTest, WarmUpReplaysARecentLossyFault) {
   EXPECT_EQ(replayed.end, replayed.start + sample->steps.front().ideal_time);
 }
 
+// Of the samples with faults.
+std::vector<Scenario> list_sample_scenarios(const Forecast& forecast, StepEvent event) {
+  std::vector<Scenario> scenarios;
+  for (const Sample& sample : forecast.get_samples()) {
+    if (!sample.is_control && sample.steps.back().kind.event == event) {
+      scenarios.push_back(make_sample_scenario(forecast.get_job(), sample));
+    }
+  }
+  return scenarios;
+}
+
+// The fault lasted for 10 steps.
+TEST(SamplingTest, ReplayLosesAsManyPacketsAsItsFault) {
+  Forecast forecast = make_forecast(
+      kRingJob, 20s,
+      {"fault.0={target='fabric-link', kind='drop', probability=0.01, at='1s', duration='3s'}"},
+      {60, 0.0});
+
+  finish_sampling(forecast, draw_noisy_result);
+
+  EXPECT_NEAR(
+      list_sample_scenarios(forecast, StepEvent::kRemembered).at(0).faults.at(0).probability, 0.1,
+      1e-6);
+}
+
+// The outage starts 20 ms before a step. A signal does not reach the other leaves.
+TEST(SamplingTest, WarmUpReplaysAnOutageAfterTheStepsThatLearnThePeriod) {
+  Forecast forecast = make_forecast(
+      kRingJob, 20s, {"fault.0={target='leaf', kind='down', at='1180ms', duration='100ms'}"},
+      {60, 0.0});
+
+  finish_sampling(forecast, draw_noisy_result);
+
+  const Scenario scenario = list_sample_scenarios(forecast, StepEvent::kRemembered).at(0);
+  ASSERT_EQ(scenario.faults.size(), 1);
+  const Picoseconds step_offset = scenario.faults.front().start + 20ms - scenario.job.start_time;
+  EXPECT_EQ(step_offset % 300ms, 0ms);
+  EXPECT_GE(step_offset / 300ms, 2);
+  EXPECT_LT(step_offset / 300ms, scenario.job.step_count - 2);
+}
+
+// A NIC with few packets scans its links only in every second step of a run, or less often.
+TEST(SamplingTest, MeasuredStepsHaveVariousPositions) {
+  Forecast forecast = make_forecast(
+      kRingJob, 1h, {"fault.0={target='fabric-link', kind='duplicate', probability=0.1}"},
+      {100, 0.0});
+
+  finish_sampling(forecast, draw_noisy_result);
+
+  std::set<std::uint32_t> remainders;
+  for (const Scenario& scenario : list_sample_scenarios(forecast, StepEvent::kSteady)) {
+    remainders.insert(scenario.job.step_count % 2);
+  }
+  EXPECT_EQ(remainders.size(), 2);
+}
+
+// One step in ten loses 200 us, so the samples of a forecast meet about five such steps.
+TEST(SamplingTest, IntervalExtendsTowardsRareSlowSteps) {
+  Forecast forecast = make_forecast(
+      kRingJob, 1h, {"fault.0={target='fabric-link', kind='duplicate', probability=0.1}"},
+      {100, 0.0});
+
+  finish_sampling(forecast, [](const StepRecord& step) {
+    const bool is_slow =
+        step.kind.event == StepEvent::kSteady && hash_values(7, step.index) % 10 == 0;
+    return sweep::StepResult{step.ideal_time + (is_slow ? 200us : 0us), step.ideal_time};
+  });
+
+  const auto [estimate, low, high] = forecast.compute_lost_time();
+  EXPECT_GT(low, 0);
+  EXPECT_GT(high - estimate, 1.1 * (estimate - low));
+  EXPECT_GT(high, 1200 * convert_time(200us));
+}
+
+// The writes of the first block time out after 100 ms, and those of the second are never posted.
+TEST(SamplingTest, FailureBeforeTheComputationEndsItsStep) {
+  Forecast forecast =
+      make_forecast(kRingJob, 1h,
+                    {"job={step_period='2s', restart_time='10s'}", "traffic.name=first",
+                     "traffic.1={pattern='ring', size='1MiB', after='first', compute='1s'}",
+                     "fault.0={target='nic', kind='down', at='59.9s', duration='5s'}"},
+                    {1000, 0.1});
+
+  finish_sampling(forecast, [](const StepRecord& step) {
+    const bool fails = step.kind.event == StepEvent::kFailure;
+    return sweep::StepResult{fails ? 100ms : step.ideal_time, step.ideal_time, fails};
+  });
+
+  EXPECT_NEAR(forecast.compute_lost_time().estimate, convert_time(10100ms), convert_time(1ms));
+}
+
+// The transport's excess depends on the time in which it sends, and not on the computation.
+TEST(SamplingTest, ComputationInsideAStepDoesNotWidenTheInterval) {
+  const auto compute_width = [](const std::string& compute_time) {
+    Forecast forecast = make_forecast(
+        kRingJob, 1h,
+        {"traffic.name=first",
+         "traffic.1={pattern='ring', size='1MiB', after='first', compute='" + compute_time + "'}",
+         "fault.0={target='fabric-link', kind='duplicate', probability=0.1}"},
+        {100, 0.0});
+    finish_sampling(forecast, draw_noisy_result);
+    return forecast.compute_lost_time().high - forecast.compute_lost_time().low;
+  };
+
+  EXPECT_LT(compute_width("200ms"), 1.5 * compute_width("1us"));
+}
+
 // The steps take 10 us more than their ideal time, and the NIC fails 5 us before their end.
 TEST(SamplingTest, OutageAfterTheIdealEndStallsItsStep) {
   const Picoseconds ideal_time =
