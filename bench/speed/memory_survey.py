@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Compares the memory estimate of `spray check` with the peak of `spray run`, on drawn scenarios.
+"""Compares the memory estimate by which `spray run` admits a run with its peak, on drawn scenarios.
 
 Seeds below 10^6 are all-to-alls in small groups, with several MTUs and real payloads. The others have
-any pattern, hardware and fault.
+any pattern, hardware and fault. Every fifth runs on two local workers.
 """
 
 import argparse
@@ -12,11 +12,16 @@ import re
 import statistics
 import subprocess
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 MAX_PACKET_COUNT = 12e6
 FIRST_MIXED_SEED = 10**6
+WORKER_SEED_INTERVAL = 5
+POLL_SECONDS = 0.05
+REFUSING_LIMIT = 100 << 20
+MIN_ESTIMATE_SHARE = 0.6  # Of --min-size, below which a scenario is not run.
 UNITS = {"KiB": 2**-10, "MiB": 1, "GiB": 2**10}
 
 
@@ -74,24 +79,53 @@ def draw_settings(seed: int) -> list[str]:
     return settings
 
 
-def measure_ratio(binary: Path, seed: int) -> float:
-    """Returns the estimate over the peak."""
+def list_process_tree(process_id: int) -> list[int]:
+    children = " ".join(path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/children"))
+    return [process_id, *(entry for child in children.split() for entry in list_process_tree(int(child)))]
+
+
+def read_tree_mebibytes(process_id: int) -> float:
+    """The resident memory of a process and its descendants, with each shared page once."""
+    try:
+        text = "".join(Path(f"/proc/{entry}/smaps_rollup").read_text() for entry in list_process_tree(process_id))
+    except OSError:  # One has just ended.
+        return 0.0
+    return sum(map(int, re.findall(r"^Pss: +(\d+)", text, re.MULTILINE))) / 1024
+
+
+def measure_peak(command: list[str], has_workers: bool) -> float:
+    process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    peak = 0.0
+    while not (result := os.wait4(process.pid, os.WNOHANG if has_workers else 0))[0]:
+        peak = max(peak, read_tree_mebibytes(process.pid))
+        time.sleep(POLL_SECONDS)
+    assert result[1] == 0, command
+    return max(peak, float(result[2].ru_maxrss) / 1024)
+
+
+def read_estimate(command: list[str]) -> float:
+    """In MiB, from the refusal under a small limit."""
+    result = subprocess.run(["prlimit", f"--as={REFUSING_LIMIT}", *command], capture_output=True, text=True)
+    match = re.search(r"needs about ([\d.,]+) ([KMG]iB)", result.stderr)
+    return float(match[1].replace(",", "")) * UNITS[match[2]] if match else 0.0
+
+
+def measure_ratio(binary: Path, min_size: float, seed: int) -> float | None:
+    """Returns the estimate over the peak, or None unless the peak exceeds `min_size` MiB."""
     settings = draw_settings(seed)
+    has_workers = seed % WORKER_SEED_INTERVAL == 0
+    options = ["--workers=2", "--threads=1"] if has_workers else ["--threads=2"]
     with tempfile.TemporaryDirectory() as directory:
         scenario = Path(directory) / "job.toml"
         scenario.touch()
-        options = [str(scenario), "--threads=2", *(f"--set={setting}" for setting in settings)]
-        text = subprocess.check_output([binary, "check", *options], text=True)
-        match = re.search(r"memory.*?([\d.,]+) ([KMG]iB)", text)
-        assert match is not None, text
-        estimate = float(match[1].replace(",", "")) * UNITS[match[2]]
-        command = [str(binary), "run", *options, f"--output={directory}/results"]
-        process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
-        _, status, usage = os.wait4(process.pid, 0)
-        assert status == 0, settings
-    peak = usage.ru_maxrss / 1024
-    print(f"{seed} {estimate:6.0f} {peak:6.0f} MiB {estimate / peak:5.2f}", *settings, flush=True)
-    return float(estimate / peak)
+        command = [str(binary), "run", str(scenario), *options, f"--output={directory}/results"]
+        command += (f"--set={setting}" for setting in settings)
+        estimate = read_estimate(command)
+        if estimate < MIN_ESTIMATE_SHARE * min_size:
+            return None
+        peak = measure_peak(command, has_workers)
+    print(f"{seed} {estimate:6.0f} {peak:6.0f} MiB {estimate / peak:5.2f}", *options, *settings, flush=True)
+    return estimate / peak if peak > min_size else None
 
 
 def main() -> None:
@@ -100,10 +134,12 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--count", type=int, default=40)
     parser.add_argument("--jobs", type=int, default=2)
+    parser.add_argument("--min-size", type=float, default=500, help="of a peak that counts, in MiB")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.count)
     with ThreadPoolExecutor(options.jobs) as executor:
-        ratios = sorted(executor.map(lambda seed: measure_ratio(options.binary, seed), seeds))
+        results = executor.map(lambda seed: measure_ratio(options.binary.resolve(), options.min_size, seed), seeds)
+        ratios = sorted(ratio for ratio in results if ratio is not None)
     print(
         f"estimate over peak: {ratios[0]:.2f} to {ratios[-1]:.2f}, "
         f"median {statistics.median(ratios):.2f}; "

@@ -62,12 +62,13 @@ class RunCommand : public Command {
     const bool is_finished =
         cluster_options_.resumes && store::has_finished_summary(output_directory_);
     if (!is_finished && (!coordinator_options_ || coordinator_options_->is_self_contained())) {
-      check_memory_size(
-          scenario_options_.path,
-          engine::estimate_memory_size(
-              model, coordinator_options_ ? 1 : scenario_options_.get_thread_count()) +
-              (runs_control_ ? engine::estimate_control_memory_size(model) : 0),
-          coordinator_options_ ? coordinator_options_->local_worker_count : 1);
+      check_memory_size(scenario_options_.path,
+                        (coordinator_options_ ? engine::estimate_workers_memory_size(
+                                                    model, coordinator_options_->local_worker_count)
+                                              : engine::estimate_memory_size(
+                                                    model, scenario_options_.get_thread_count())) +
+                            (runs_control_ ? engine::estimate_control_memory_size(model) : 0),
+                        coordinator_options_ ? coordinator_options_->local_worker_count : 1);
     }
     OpenMode mode = coordinator_options_ ? coordinator_options_->open_mode
                     : overwrites_        ? OpenMode::kOverwrite

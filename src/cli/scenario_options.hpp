@@ -41,7 +41,7 @@ struct ScenarioOptions {
   std::optional<std::uint32_t> thread_count;
 
   [[nodiscard]] std::uint32_t get_thread_count() const {
-    return thread_count.value_or(get_usable_core_count());
+    return thread_count.value_or(get_optional_thread_count());
   }
 };
 

@@ -26,33 +26,39 @@ namespace {
 constexpr double kMemberSize =
     sizeof(fabric::Packet) + 1.0 * sizeof(transport::Stripe) / transport::kMaxStripeSize;
 constexpr double kLonePacketSize = sizeof(fabric::Packet) + sizeof(transport::Stripe);
-// For each packet that a leaf sends and receives in one window. A NIC's pools keep their peak size,
-// whereas the leaf's tables hold only the packets of the NICs that send at once.
+// For each packet of FlightLoad::window, in the NICs' pools and in the leaf's tables.
 constexpr double kNicBytesPerPacket =
-    3.0 * sizeof(transport::SentStripe) / transport::kMaxStripeSize;
-constexpr double kLeafBytesPerPacket = kMemberSize;
-constexpr double kEntropyBytesPerPacket = 1.5 * kMemberSize;  // Members take unrelated paths.
-// NICs that send for a round trip or more fill the queues. With several peers, a fault deepens
-// those, and splits stripes.
-constexpr double kQueueBytesPerPacket = 2.6 * kMemberSize;
-constexpr double kEntropyQueueFactor = 3.5;
-constexpr double kFaultQueueBytesPerPacket = 4.3 * kLonePacketSize;
+    1.5 * sizeof(transport::SentStripe) / transport::kMaxStripeSize;
+constexpr double kLeafBytesPerPacket = 1.7 * kMemberSize;
+// Long writes fill the queues, and those of several peers do so within a round trip. With entropy
+// labels their members take unrelated paths, and a fault splits their stripes.
+constexpr double kLongQueueBytesPerPacket = 2.0 * kMemberSize;
+constexpr double kPeerQueueBytesPerPacket = 1.3 * kMemberSize;
+constexpr double kEntropyQueueBytesPerPacket = 5.5 * kMemberSize;
+constexpr double kFaultQueueBytesPerPacket = 1.7 * kLonePacketSize;
 constexpr double kMaxFaultQueuePacketsPerConnection = 2.0 / 3;
-// For each packet in flight with real bytes, which has its own stripe and an attachment.
-constexpr double kPayloadBytesPerPacket = 3.2 * (kLonePacketSize + sizeof(fabric::Attachment));
+// For each further stripe of a fabric with few planes, or of a baseline: at its NIC, and queued.
+constexpr double kNicBytesPerStripe = 1.1 * sizeof(transport::SentStripe);
+constexpr double kQueueBytesPerStripe = 4.3 * sizeof(transport::Stripe);
+// For each packet in flight with real bytes, which has its own stripe and an attachment. The
+// buffers that hold those keep their peak size.
+constexpr double kPayloadBytesPerPacket = 1.2 * (kLonePacketSize + sizeof(fabric::Attachment));
+constexpr double kPayloadBytesPerPeakPacket = 0.7 * kPayloadBytesPerPacket;
 // Real bytes are borrowed from the source, except those of a parity row and of its accumulator.
 constexpr double kPayloadsPerParityRow = 1.8;
 // For each further stripe that short writes add in a round trip, at both ends.
-constexpr double kBytesPerShortStripe = 4.4 * kLonePacketSize + sizeof(transport::SentStripe);
+constexpr double kBytesPerShortStripe = 4.7 * kLonePacketSize + sizeof(transport::SentStripe);
 // For each packet that a leaf sends and receives in HardwareConfig::get_max_round_trip_delay.
-constexpr double kHardwareBytesPerPacket = kMemberSize;
-// The burst of losses, queries and short stripes until routes are retired, for each lost packet of
-// a round trip.
-constexpr double kLossBurstBytesPerPacket = 6.6 * (kLonePacketSize + sizeof(fabric::LossNotice));
+constexpr double kHardwareBytesPerPacket = 0.37 * kMemberSize;
+constexpr double kBytesPerBatch = 2.3 * sizeof(Batch);
+// At a loss rate of 1: for each NIC, for each packet of a round trip, and more without a signal.
+constexpr double kLossBurstBytesPerNic = 25'000;
+constexpr double kLossBurstBytesPerPacket = 3.2 * (kLonePacketSize + sizeof(fabric::LossNotice));
+constexpr double kUnsignalledBytesPerPacket = 0.46 * kLossBurstBytesPerPacket;
 constexpr double kMaxBurstLossRate = 0.5;
 constexpr int kBurstRoundTripCount = 10;
 // Unavoidable losses split stripes for good. This grows with the square root of their rate.
-constexpr double kSplitBytesPerPacket = 10.0 * kLonePacketSize;
+constexpr double kSplitBytesPerPacket = 9.0 * kLonePacketSize;
 constexpr double kMaxSplitLossRate = 0.2;
 // The evidence for suspects.csv, whose samples are bounded.
 constexpr double kEvidenceBytesPerLoss = 200.0;
@@ -60,18 +66,17 @@ constexpr double kMaxLeafEvidenceSize = 15 << 20;
 constexpr double kMaxEvidenceSize = 60 << 20;
 // A dead fabric link: its SenderExposure and its notice for each NIC of its leaf, the records of
 // each packet that it destroys, and its entry and that of its leaf in a peer's LinkDirectory.
-constexpr double kBytesPerDeadLinkAndNic = 200.0;
-constexpr double kBytesPerDeadLinkLoss = 130.0;
-constexpr double kDirectoryBytesPerLink = 2.25;
-constexpr double kDirectoryBytesPerLeaf = 14.0;
+constexpr double kBytesPerDeadLinkAndNic = 335.0;
+constexpr double kBytesPerDeadLinkLoss = 217.0;
+constexpr double kDirectoryBytesPerLink = 3.75;
+constexpr double kDirectoryBytesPerLeaf = 23.0;
 // For each byte of the packet logs: during the run, and in the analysis that follows it.
-constexpr double kBytesPerLoggedByte = 1.5;
+constexpr double kBytesPerLoggedByte = 0.8;
 constexpr double kAnalysisBytesPerLoggedByte = 2.5;
-constexpr double kAnalysisBytesPerLoggedByteAndThread = 0.8;
-constexpr double kThreadedAnalysisBytesPerLoggedByte = 5.0;  // Each thread has its own heap.
+constexpr double kThreadedAnalysisBytesPerLoggedByte = 5.5;  // Each thread has its own heap.
 constexpr double kLogGrowthPerLossRate = 8.0;  // Each retransmission is a stripe of its own.
 constexpr double kThreadBytesPerPacket = 2.5 * kMemberSize;
-constexpr double kBytesPerRow = 200.0;          // Of writes.csv: the record, then its text.
+constexpr double kBytesPerRow = 156.0;          // Of writes.csv: the record, then its text.
 constexpr double kBytesPerWatchedBin = 48.0;    // Of throughput.csv, held for a step.
 constexpr double kBytesPerIncastWrite = 450.0;  // Its record, and the copies that judge it.
 // The records for P3 after a fault. Those for the pace include the replay at the step's end.
@@ -88,10 +93,12 @@ constexpr double kBytesPerStepAndBlock = 50.0;
 constexpr double kBytesPerFault = 2500.0;
 // What the heap keeps of a control run's summary, which is written and then parsed.
 constexpr double kControlSummaryShare = 0.2;
+// What checkpoint images, messages and decoded batches add to the leaves of workers.
+constexpr double kWorkerShare = 0.23;
 constexpr double kBytesPerPort = 24.0;
 // The first allocations of the pools, queues and buffers of a NIC and of a leaf.
-constexpr std::uint64_t kNicBaseSize = 2600;
-constexpr std::uint64_t kLeafBaseSize = 72 << 10;
+constexpr std::uint64_t kNicBaseSize = 1800;
+constexpr std::uint64_t kLeafBaseSize = 118 << 10;
 constexpr std::uint64_t kThreadBaseSize = 3 << 19;  // Most heaps have a partly used huge page.
 constexpr std::uint64_t kProcessBaseSize = 12 << 20;
 constexpr std::uint64_t kModelBytesPerNic = 32;
@@ -115,14 +122,6 @@ double estimate_packet_count(const Model& model, std::uint32_t leaf, Picoseconds
 
 double estimate_window_packet_count(const Model& model, std::uint32_t leaf) {
   return estimate_packet_count(model, leaf, get_window_duration(model.scenario.fabric));
-}
-
-// Of the packets that longer cables and the NICs' latency keep in flight.
-double estimate_hardware_memory_size(const Model& model, std::uint32_t leaf) {
-  const Picoseconds delay = model.scenario.hardware.get_max_round_trip_delay();
-  return delay == Picoseconds{0}
-             ? 0.0
-             : kHardwareBytesPerPacket * estimate_packet_count(model, leaf, delay);
 }
 
 // The writes of one block that a NIC posts within a round trip.
@@ -233,30 +232,55 @@ double estimate_split_bytes_per_packet(const Model& model) {
          compute_lasting_share(model, duration);
 }
 
+// Of the packets in the switches' queues.
+double estimate_queue_size(const Model& model, const FlightLoad& flight, bool has_several_peers) {
+  double size = kLongQueueBytesPerPacket * flight.long_share;
+  if (has_several_peers) {
+    size +=
+        kPeerQueueBytesPerPacket * flight.queued_share +
+        (model.network.has_entropy_labels ? kEntropyQueueBytesPerPacket * flight.long_share : 0.0);
+  }
+  return size * flight.window.concurrent;
+}
+
+// Of the losses, queries and short stripes until the NICs have retired their routes.
+double estimate_loss_burst_size(const Model& model, const FlightLoad& flight, double nic_count) {
+  const double rate = std::min(model.loss_rates.mean, kMaxBurstLossRate);
+  const double unsignalled_rate = std::min(model.loss_rates.unsignalled, kMaxBurstLossRate);
+  return flight.exposed_share *
+         (kLossBurstBytesPerNic * rate * nic_count +
+          (kLossBurstBytesPerPacket * rate + kUnsignalledBytesPerPacket * unsignalled_rate) *
+              flight.round_trip.peak_sum);
+}
+
 // Of the packets in flight, and of their records.
 double estimate_flight_size(const Model& model, std::uint32_t leaf) {
   const std::span<const NicId> nics = model.topology.get_leaf_nics(leaf);
   const FlightLoad flight = estimate_flight_load(model, leaf);
-  const double window_count = estimate_window_packet_count(model, leaf);
-  const double active_count = flight.active_share * window_count;
+  const auto nic_count = static_cast<double>(nics.size());
   const auto connection_count =
       static_cast<double>(model.environment.plan.compute_outgoing_load(nics).connection_count);
-  double size = kNicBytesPerPacket * window_count +
-                active_count * (kLeafBytesPerPacket + estimate_split_bytes_per_packet(model) +
-                                (model.network.has_entropy_labels ? kEntropyBytesPerPacket : 0.0)) +
-                flight.active_share * estimate_hardware_memory_size(model, leaf) +
-                kLossBurstBytesPerPacket * flight.packet_count *
-                    std::min(model.loss_rates.mean, kMaxBurstLossRate) +
-                sizeof(Batch) * std::min<double>(model.topology.get_leaf_count(), connection_count);
-  const bool has_several_peers = connection_count > static_cast<double>(nics.size());
-  size += kQueueBytesPerPacket * flight.queued_share * active_count *
-          (has_several_peers && model.network.has_entropy_labels ? kEntropyQueueFactor : 1.0);
+  const bool has_several_peers = connection_count > nic_count;
+  const double further_stripe_share =
+      1.0 / model.environment.profile.stripe_size - 1.0 / transport::kMaxStripeSize;
+  double size =
+      (kNicBytesPerPacket + estimate_split_bytes_per_packet(model)) * flight.window.peak_sum +
+      kLeafBytesPerPacket * flight.window.concurrent +
+      kHardwareBytesPerPacket * flight.hardware.peak_sum +
+      further_stripe_share *
+          (kNicBytesPerStripe * flight.round_trip.peak_sum +
+           kQueueBytesPerStripe * flight.queued_share * flight.window.concurrent) +
+      estimate_queue_size(model, flight, has_several_peers) +
+      estimate_loss_burst_size(model, flight, nic_count) +
+      kBytesPerBatch * std::min<double>(model.topology.get_leaf_count(), connection_count);
   if (has_several_peers && !model.scenario.faults.empty()) {
-    size += kFaultQueueBytesPerPacket *
-            std::min(active_count, kMaxFaultQueuePacketsPerConnection * connection_count);
+    size +=
+        kFaultQueueBytesPerPacket * flight.exposed_share * (1 + flight.long_share) *
+        std::min(flight.window.concurrent, kMaxFaultQueuePacketsPerConnection * connection_count);
   }
   if (model.scenario.job.payload == PayloadMode::kBytes) {
-    size += kPayloadBytesPerPacket * flight.packet_count +
+    size += kPayloadBytesPerPacket * flight.round_trip.concurrent +
+            kPayloadBytesPerPeakPacket * flight.round_trip.peak_sum +
             kPayloadsPerParityRow * flight.parity_row_count * model.scenario.transport.mtu;
   }
   return size;
@@ -476,6 +500,14 @@ double estimate_result_size(const Model& model) {
   return estimate_summary_size(model) + kBytesPerTotalBin * bin_count;
 }
 
+std::uint64_t sum_leaf_memory_sizes(const Model& model) {
+  std::uint64_t size = 0;
+  for (std::uint32_t leaf = 0; leaf < model.topology.get_leaf_count(); ++leaf) {
+    size += estimate_leaf_memory_size(model, leaf);
+  }
+  return size;
+}
+
 }  // namespace
 
 double estimate_leaf_load(const Model& model, std::uint32_t leaf) {
@@ -557,10 +589,8 @@ std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_coun
   const std::uint32_t leaf_count = model.topology.get_leaf_count();
   const std::uint64_t model_size = estimate_model_memory_size(model);
   thread_count = std::min(thread_count, leaf_count);
-  std::uint64_t engine_size = thread_count * estimate_thread_memory_size(model);
-  for (std::uint32_t leaf = 0; leaf < leaf_count; ++leaf) {
-    engine_size += estimate_leaf_memory_size(model, leaf);
-  }
+  const std::uint64_t engine_size =
+      thread_count * estimate_thread_memory_size(model) + sum_leaf_memory_sizes(model);
   // The logs are analyzed before the results become text. That reuses the engine's memory only if
   // the same thread has allocated it.
   const double log_size = estimate_packet_log_size(model);
@@ -571,6 +601,14 @@ std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_coun
           ? engine_size + static_cast<std::uint64_t>(kThreadedAnalysisBytesPerLoggedByte * log_size)
           : static_cast<std::uint64_t>(kAnalysisBytesPerLoggedByte * log_size);
   return model_size + std::max(engine_size + output_size, analysis_size);
+}
+
+std::uint64_t estimate_workers_memory_size(const Model& model, std::uint32_t worker_count) {
+  // The coordinator analyzes the logs on several threads.
+  const std::uint64_t size = estimate_memory_size(model, std::max(worker_count, 2U));
+  return size + worker_count * estimate_model_memory_size(model) +
+         static_cast<std::uint64_t>(kWorkerShare *
+                                    static_cast<double>(sum_leaf_memory_sizes(model)));
 }
 
 }  // namespace spray::engine

@@ -19,6 +19,8 @@ std::uint64_t estimate_thread_memory_size(const Model& model);
 
 // Peak resident bytes of run_simulation and of the output of its results.
 std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_count);
+// The same for a coordinator and `worker_count` workers on one machine, in sum.
+std::uint64_t estimate_workers_memory_size(const Model& model, std::uint32_t worker_count);
 // What an earlier control run in the same process adds to that.
 std::uint64_t estimate_control_memory_size(const Model& model);
 

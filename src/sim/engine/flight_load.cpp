@@ -5,6 +5,8 @@
 #include <chrono>
 #include <cmath>
 
+#include "sim/engine/round.hpp"
+#include "sim/nic/payload_parity.hpp"
 #include "transport/parity/parity_code.hpp"
 
 namespace spray::engine {
@@ -14,6 +16,14 @@ using Seconds = std::chrono::duration<double>;
 
 // A NIC's packets stay in the tables of the leaves for at least this part of a round trip.
 constexpr double kMinActiveRoundTripCount = 0.7;
+// Short writes among drawn ones end before the peak.
+constexpr double kDrawnActiveShare = 0.8;
+// Of a ring's rounds: those that a typical host posts at once after any jitter.
+constexpr double kMaxBurstRoundShare = 0.25;
+// The queues reach their full depth in this many round trips.
+constexpr double kLongRoundTripCount = 10.0;
+// Each stores a whole packet, which takes longer than its delay with a large MTU.
+constexpr double kForwardingLinkCount = 4.0;
 // The writes that end within so many round trips of a NIC's last have parity at once. Equal writes
 // end in turn, unless jitter or losses disturb the order. Of drawn ones, the short end early.
 constexpr double kOrderedTailRoundTripCount = 2.4;
@@ -38,35 +48,86 @@ double compute_larger_share(const TrafficBlock& block, double size) {
                             : std::log(max_size / size) / std::log(max_size / min_size);
 }
 
-// The writes of one NIC in one step.
+// The writes of one NIC in one direction that can be in flight together.
 struct NicWrites {
-  workload::TrafficLoad load;
-  Seconds duration;                  // At its line rate.
+  workload::TrafficLoad load;        // One round of each ring, and one window of each block.
+  Seconds duration{0};               // Of `load`, at the NIC's line rate.
+  double burst_packet_count = 0.0;   // With the rounds that a late host posts at once.
   double active_packet_count = 0.0;  // Weighted by the share of their jitter in which it sends.
-  double long_write_count = 0.0;     // Those that fill a stripe.
+  double exposed_packet_count = 0.0;
+  double long_write_count = 0.0;  // Those that fill a stripe.
   bool has_drawn_sizes = false;
   bool has_jitter = false;
 };
 
-NicWrites sum_nic_writes(const Model& model, NicId nic) {
-  const FabricConfig& config = model.scenario.fabric;
-  const workload::TrafficPlan& plan = model.environment.plan;
-  const workload::TrafficLoad load = plan.compute_outgoing_load({&nic, 1});
+Seconds compute_transmit_time(const Model& model, NicId nic, const workload::TrafficLoad& load) {
   const double rate = std::popcount(model.topology.get_location(nic).plane_mask) *
-                      config.link_rate.get_bytes_per_picosecond();
-  NicWrites writes{load, std::chrono::duration<double, std::pico>(
-                             (load.payload_bytes + kHeaderSize * load.packet_count) / rate)};
-  const Seconds active_duration = std::max<Seconds>(
-      writes.duration, kMinActiveRoundTripCount * config.get_unloaded_round_trip());
+                      model.scenario.fabric.link_rate.get_bytes_per_picosecond();
+  return std::chrono::duration<double, std::pico>(
+      (load.payload_bytes + kHeaderSize * load.packet_count) / rate);
+}
+
+workload::TrafficLoad compute_round_load(const Model& model,
+                                         const workload::TrafficPlan::Segment& segment,
+                                         workload::EdgeDirection direction) {
+  const TrafficBlock& block = model.scenario.traffic[segment.traffic_block];
+  workload::TrafficLoad load = model.environment.plan.compute_load(segment, direction);
+  const std::uint64_t write_count =
+      std::min<std::uint64_t>((load.write_count + block.round_count - 1) / block.round_count,
+                              block.window == 0 ? UINT32_MAX : block.window);
+  const double share =
+      static_cast<double>(write_count) / std::max(static_cast<double>(load.write_count), 1.0);
+  return {write_count, load.connection_count, share * load.payload_bytes,
+          share * load.packet_count};
+}
+
+// The share of the NICs whose writes of `block`, which take `duration` at their line rate, are not
+// complete when the first fault starts. 1 if their end is not that easy to predict.
+double compute_exposed_share(const Model& model, std::uint32_t block_index, Seconds duration) {
+  const Scenario& scenario = model.scenario;
+  const TrafficBlock& block = scenario.traffic[block_index];
+  const FabricConfig& config = scenario.fabric;
+  if (scenario.job.step_count > 1 || scenario.traffic.size() > 1 || config.has_pods() ||
+      model.environment.plan.is_in_dependency_chain(block_index) || block.skew != 0.0 ||
+      block.pattern == TrafficPattern::kIncast || block.pattern == TrafficPattern::kList) {
+    return 1.0;
+  }
+  const Seconds end =
+      scenario.job.start_time + block.start + block.compute.max + block.jitter +
+      duration * std::max(1.0, config.nics_per_leaf / config.get_uplink_capacity()) +
+      config.get_unloaded_round_trip();
+  return std::clamp((end - model.loss_rates.first_fault_time) /
+                        std::max<Seconds>(block.jitter, config.get_unloaded_round_trip()),
+                    0.0, 1.0);
+}
+
+NicWrites sum_nic_writes(const Model& model, NicId nic, workload::EdgeDirection direction) {
+  const workload::TrafficPlan& plan = model.environment.plan;
+  NicWrites writes;
+  for (const workload::TrafficPlan::Segment& segment : plan.get_segments(nic)) {
+    writes.load += compute_round_load(model, segment, direction);
+  }
+  writes.duration = compute_transmit_time(model, nic, writes.load);
+  const Seconds round_trip = model.scenario.fabric.get_unloaded_round_trip();
+  const Seconds active_duration = std::max(writes.duration, kMinActiveRoundTripCount * round_trip);
   const double short_size = (transport::kMaxStripeSize - 1.0) * model.scenario.transport.mtu;
   for (const workload::TrafficPlan::Segment& segment : plan.get_segments(nic)) {
     const TrafficBlock& block = plan.get_config(segment.traffic_block);
-    const workload::TrafficLoad part =
-        plan.compute_load(segment, workload::EdgeDirection::kOutgoing);
+    const workload::TrafficLoad part = compute_round_load(model, segment, direction);
     const auto write_count = static_cast<double>(part.write_count);
+    // The earlier hosts of a ring run ahead, by up to one round for each host before a late one.
+    const Seconds round_duration = writes.duration + round_trip / 2;
+    const double round_count = std::min(1 + block.jitter / round_duration / 2,
+                                        std::max(kMaxBurstRoundShare * block.round_count, 1.0));
     writes.has_jitter |= block.jitter != Picoseconds{0};
+    writes.burst_packet_count += part.packet_count * round_count;
+    const Seconds block_duration =
+        block.round_count > 1 ? block.round_count * round_duration : active_duration;
     writes.active_packet_count +=
-        part.packet_count * (active_duration / std::max<Seconds>(block.jitter, active_duration));
+        part.packet_count * (block.min_size != block.max_size ? kDrawnActiveShare : 1.0) *
+        (block_duration / std::max<Seconds>(block.jitter, block_duration));
+    writes.exposed_packet_count +=
+        part.packet_count * compute_exposed_share(model, segment.traffic_block, writes.duration);
     if (block.min_size != block.max_size) {
       writes.has_drawn_sizes = true;
       writes.long_write_count += write_count * compute_larger_share(block, short_size);
@@ -105,26 +166,59 @@ double estimate_parity_row_count(const Model& model, const NicWrites& writes) {
   return std::min<double>(write_count * row_count, transport::kParityAccumulatorCount);
 }
 
+double count_busy_ports(const Model& model, NicId nic, const NicWrites& writes) {
+  const FabricConfig& config = model.scenario.fabric;
+  const double port_count = std::popcount(model.topology.get_location(nic).plane_mask);
+  const transport::PathSelection selection = model.scenario.transport.path_selection;
+  if (selection == transport::PathSelection::kEcmp ||
+      selection == transport::PathSelection::kSinglePath) {
+    return std::min(port_count, static_cast<double>(writes.load.connection_count));
+  }
+  // The uplinks limit only the part of the traffic that leaves the leaf.
+  return port_count * std::sqrt(std::min(1.0, config.get_uplink_capacity() / config.nics_per_leaf));
+}
+
+// Adds the packets of `writes` that cross the ports of `nic` in `duration`.
+void add_packets(const Model& model, NicId nic, const NicWrites& writes, Picoseconds duration,
+                 PacketCounts& counts) {
+  const double line_rate_count =
+      count_busy_ports(model, nic, writes) *
+      (kForwardingLinkCount + Seconds(duration) / model.network.full_packet_duration);
+  counts.peak_sum += std::min(line_rate_count, writes.burst_packet_count);
+  counts.concurrent += std::min(line_rate_count, writes.load.packet_count);
+}
+
 }  // namespace
 
 FlightLoad estimate_flight_load(const Model& model, std::uint32_t leaf) {
   const FabricConfig& config = model.scenario.fabric;
   const std::span<const NicId> nics = model.topology.get_leaf_nics(leaf);
-  const Seconds round_trip = config.get_unloaded_round_trip();
+  const Picoseconds round_trip = config.get_unloaded_round_trip();
+  const Picoseconds hardware_delay = model.scenario.hardware.get_max_round_trip_delay();
   FlightLoad flight;
   double packet_count = 0.0;
   double active_count = 0.0;
-  double queued_count = 0.0;
   for (const NicId nic : nics) {
-    const NicWrites writes = sum_nic_writes(model, nic);
+    const NicWrites writes = sum_nic_writes(model, nic, workload::EdgeDirection::kOutgoing);
+    for (const NicWrites& part :
+         {writes, sum_nic_writes(model, nic, workload::EdgeDirection::kIncoming)}) {
+      add_packets(model, nic, part, get_window_duration(config), flight.window);
+      if (hardware_delay != Picoseconds{0}) {
+        add_packets(model, nic, part, hardware_delay, flight.hardware);
+      }
+    }
     if (writes.load.packet_count == 0.0) {
       continue;
     }
+    add_packets(model, nic, writes, round_trip, flight.round_trip);
     packet_count += writes.load.packet_count;
     active_count += writes.active_packet_count;
-    queued_count += writes.load.packet_count * std::min(1.0, writes.duration / round_trip);
-    flight.packet_count += writes.load.packet_count * std::min(1.0, round_trip / writes.duration);
-    if (model.environment.profile.sends_parity) {
+    flight.queued_share += writes.load.packet_count * std::min(1.0, writes.duration / round_trip);
+    flight.long_share += writes.load.packet_count *
+                         std::min(1.0, writes.duration / (kLongRoundTripCount * round_trip));
+    flight.exposed_share += writes.exposed_packet_count;
+    if (model.environment.profile.sends_parity &&
+        nic < nic::count_byte_parity_nics(model.scenario.transport.mtu)) {
       flight.parity_row_count += estimate_parity_row_count(model, writes);
     }
   }
@@ -134,10 +228,15 @@ FlightLoad estimate_flight_load(const Model& model, std::uint32_t leaf) {
   // Each host has one draw of the jitter, so the peak is half a deviation above the mean.
   const double share = std::min(active_count / packet_count, 1.0);
   const double host_count = std::max(static_cast<double>(nics.size()) / config.nics_per_host, 1.0);
-  flight.active_share = std::min(1.0, share + std::sqrt(share * (1 - share) / host_count) / 2);
-  flight.queued_share = queued_count / packet_count;
-  flight.packet_count *= flight.active_share;
-  flight.parity_row_count *= flight.active_share;
+  const double active_share =
+      std::min(1.0, share + std::sqrt(share * (1 - share) / host_count) / 2);
+  flight.queued_share /= packet_count;
+  flight.exposed_share /= packet_count;
+  flight.long_share /= packet_count;
+  for (double* const count : {&flight.window.concurrent, &flight.round_trip.concurrent,
+                              &flight.hardware.concurrent, &flight.parity_row_count}) {
+    *count *= active_share;
+  }
   return flight;
 }
 

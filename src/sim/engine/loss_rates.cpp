@@ -33,6 +33,10 @@ bool has_random_losses(const Fault& fault) {
   return fault.kind == FaultKind::kDrop || fault.kind == FaultKind::kCorrupt;
 }
 
+bool is_signalled_to_all(const Fault& fault) {
+  return fault.target == FaultTarget::kPlane && !fault.is_silent && !has_random_losses(fault);
+}
+
 // Senders keep a lossy plane in use while it answers their probes. Its weight is the cube of a
 // link's delivery probability: journal/bugs/estimate-misses-loss-in-most-planes.md.
 double compute_weighted_rate(std::span<const double> plane_rates) {
@@ -80,7 +84,11 @@ LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& top
                               Picoseconds step_period) {
   const std::uint32_t plane_count = topology.get_config().plane_count;
   LossRates peaks;
+  for (const Fault& fault : faults) {
+    peaks.first_fault_time = std::min(peaks.first_fault_time, fault.start);
+  }
   double mean_rate = 0.0;
+  double unsignalled_rate = 0.0;
   std::vector<double> random_rates(plane_count);
   std::uint32_t dead_link_count = 0;
   Picoseconds previous_time{0};
@@ -100,6 +108,7 @@ LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& top
     for (std::uint32_t plane = 0; plane < plane_count; ++plane) {
       if (plane == fault->plane || fault->target == FaultTarget::kNic) {
         mean_rate += difference / plane_count;
+        unsignalled_rate += is_signalled_to_all(*fault) ? 0.0 : difference / plane_count;
         random_rates[plane] += has_random_losses(*fault) ? difference : 0.0;
       }
     }
@@ -108,6 +117,7 @@ LossRates estimate_loss_rates(std::span<const Fault> faults, const Topology& top
       peaks.dead_link_count = std::max(peaks.dead_link_count, dead_link_count);
     }
     peaks.mean = std::max(peaks.mean, mean_rate);
+    peaks.unsignalled = std::max(peaks.unsignalled, unsignalled_rate);
     peaks.unavoidable = std::max(peaks.unavoidable, std::ranges::min(random_rates));
   }
   return peaks;

@@ -285,8 +285,7 @@ class BasicSimulatedNic {
                                            : &endpoint_.get_member_labels();
   }
 
-  // The payload of one member of a stripe that this NIC sends. Unless it is immutable, copy it
-  // before the next call.
+  // The payload of one member of a stripe that this NIC sends. Valid until the next call.
   [[nodiscard]] std::span<const std::byte> read_payload(const transport::Stripe& stripe,
                                                         std::uint32_t member_index) const {
     const auto read_source = [&](std::uint64_t offset, std::uint32_t size) {
@@ -296,7 +295,7 @@ class BasicSimulatedNic {
                  : workload::read_source_memory(address, size);
     };
     const std::uint32_t size = transport::get_payload_size(stripe.header, member_index, get_mtu());
-    if (!transport::is_parity(stripe.header)) [[likely]] {
+    if (!transport::is_parity(stripe.header) || !encodes_bytes(stripe.header)) [[likely]] {
       return read_source(std::uint64_t{member_index} * get_mtu(), size);
     }
     thread_local std::vector<std::byte> row;
@@ -324,7 +323,6 @@ class BasicSimulatedNic {
            (endpoint_.is_idle() && (client_ == nullptr || client_->is_idle()));
   }
 
-  // Whether `payload`, from read_payload, stays unchanged for the life of the process.
   // kNever if the NIC is idle. A value in the past means now.
   [[nodiscard]] Picoseconds get_next_deadline() const {
     if (host_state_ == workload::HostState::kPaused) [[unlikely]] {
@@ -506,11 +504,16 @@ class BasicSimulatedNic {
     }
   }
 
+  // Whether the rows of the packet's parity block are the XOR of its real payloads.
+  [[nodiscard]] bool encodes_bytes(const transport::PacketHeader& header) const {
+    return is_client_packet(header) || header.destination < count_byte_parity_nics(get_mtu());
+  }
+
   [[gnu::noinline]] void decode_parity(const transport::PacketHeader& header,
                                        transport::Member member, const workload::Payload& payload,
                                        Picoseconds now) {
     decode_payload_parity(
-        endpoint_, header, member, payload, get_mtu(), now,
+        endpoint_, header, member, payload, encodes_bytes(header), get_mtu(), now,
         [&](const transport::PacketHeader& repaired, transport::Placement placement,
             const workload::Payload& content) {
           place_payload(repaired, {0, member.plane, member.marks}, placement, content, now);

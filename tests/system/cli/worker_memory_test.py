@@ -53,6 +53,14 @@ class SlowAddressSpaceLimitTest(AddressSpaceTestCase):
             self.assertEqual(result.returncode, 2, result.stderr)
             self.assertIn("700.0 MiB is available", result.stderr)
 
+    def test_default_threads_leave_room_for_the_run(self) -> None:
+        self.write_file("job.toml", LOSSY_PLANES)
+        limits = [f"--as={512 << 20}", f"--stack={8 << 20}"]
+
+        result = run_program(["prlimit", *limits, PROGRAM, "run", "job.toml", "--output=out"], self.directory)
+
+        self.assertEqual(result.returncode, 0, result.stderr)
+
     def test_a_resume_needs_no_memory_for_finished_runs(self) -> None:
         self.write_file("job.toml", ALL_TO_ALL)
         sweep = ("sweep", "job.toml", "--output=out", "--set=fabric.hosts=512,2")

@@ -298,7 +298,7 @@ TEST(SamplingTest, IntervalCoversTheExcessOfTheTransport) {
     const Interval lost_time = forecast.compute_lost_time();
     const double expected_time = 12'000 * convert_time(10us);
     covered_count += lost_time.low < expected_time && expected_time < lost_time.high ? 1 : 0;
-    EXPECT_LT(lost_time.high - lost_time.low, 1.25 * expected_time);  // With the allowances.
+    EXPECT_LT(lost_time.high - lost_time.low, expected_time);
     EXPECT_LE(forecast.count_simulated_steps(), 100);
     EXPECT_GT(forecast.count_simulated_steps(), 90);
     EXPECT_NEAR(forecast.compute_healthy_step_time(),
