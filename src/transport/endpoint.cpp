@@ -72,9 +72,10 @@ void Endpoint::handle_control_packet(const PacketHeader& header, Member member, 
         sender_.handle_core_demand(nic_, header, now);
       } else if ((header.flags & HeaderFlags::kIsSlot) == 0 || !nic_.profile->orders_exchanges()) {
         leaf_arbiter_.handle_packet(nic_, header, now);
-      } else if ((header.flags & HeaderFlags::kIsDemandReply) != 0) {
+      } else if ((header.flags & (HeaderFlags::kIsDemandReply | HeaderFlags::kIsSchedule)) != 0) {
         sender_.handle_slot(nic_, health_, header, now);
       } else {
+        receiver_.get_slot_arbiter().set_links(health_.get_advertisement(nic_).links);
         receiver_.get_slot_arbiter().handle_request(nic_, health_.get_receive_planes(nic_), header,
                                                     sender_.has_open_writes(), now);
       }

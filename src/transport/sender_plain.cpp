@@ -42,7 +42,8 @@ bool Sender::can_send_plain_stripe(const NicContext& nic, std::uint32_t connecti
       connection.flight.has_lost_packets() || connection.is_in_other_pod ||
       connection.liveness.is_silent() || paths.has_verified_route || paths.has_port_entries ||
       (paths.avoided_planes | paths.advertised_planes) != 0 ||
-      connection.is_near_window_limit(profile) || has_flexible_turns(profile, connection)) {
+      connection.is_near_window_limit(profile) || has_flexible_turns(profile, connection) ||
+      is_ending_late(profile, planes)) {
     return false;
   }
   const QueuedWrite& write = writes_[connection.writes.get_current_index()];

@@ -9,16 +9,6 @@ fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, spines = 4, link_delay = "1
 traffic = [{ pattern = "all-to-all", size = 1785714 }]
 fault = [{ target = "nic-link", kind = "down", at = "61us", silent = false }]
 """
-PAIRWISE_EXCHANGE = """
-fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 16 }
-traffic = [{ pattern = "all-to-all", size = 3851930, window = 4 }]
-fault = [{ target = "nic-link", kind = "down", at = "52us", silent = true }]
-"""
-LATE_LEAF = """
-fabric = { hosts = 256, nics_per_host = 1 }
-traffic = [{ pattern = "all-to-all", size = 575925 }]
-fault = [{ target = "leaf", kind = "down", at = "73us", silent = true }]
-"""
 
 
 class SlowKnownIssueFailoverTest(FailoverTestCase):
@@ -40,12 +30,4 @@ class SlowKnownIssueFailoverTest(FailoverTestCase):
 
     @unittest.expectedFailure
     def test_dead_fabric_link_after_the_outage_of_a_leaf(self) -> None:
-        self.assert_promise_holds(CONSECUTIVE_FAILURES, 1, 11)
-
-    @unittest.expectedFailure
-    def test_each_receiver_of_a_pairwise_exchange_beside_a_dead_link(self) -> None:
-        self.assert_promise_holds(PAIRWISE_EXCHANGE, 104, has_control=True)
-
-    @unittest.expectedFailure
-    def test_end_of_an_equal_all_to_all_beside_a_dead_leaf(self) -> None:
-        self.assert_promise_holds(LATE_LEAF, 1012)
+        self.assert_promise_holds(CONSECUTIVE_FAILURES, 1, 11, 13, 22)

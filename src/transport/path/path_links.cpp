@@ -46,9 +46,9 @@ void request_scans(NicContext& nic, PlaneMask planes) {
 
 }  // namespace
 
-void PathHealth::update_peer_links(NicContext& nic, PeerPaths& paths, const PacketHeader& ack,
+void PathHealth::update_peer_links(NicContext& nic, PeerPaths& paths,
+                                   LinkAdvertisement advertisement, const PacketHeader& ack,
                                    Picoseconds now) {
-  const LinkAdvertisement advertisement = ack.ack.advertisement.links;
   if (paths.leaf == nic.location.leaf) {
     paths.links.digest = advertisement.digest;
   } else if (directory_.record_advertisement(*nic.profile, paths.leaf, advertisement, paths.links,

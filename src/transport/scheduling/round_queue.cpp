@@ -13,6 +13,7 @@ bool RoundQueue::add_round(NicContext& nic, PlaneMask planes, const WriteRequest
     return false;
   }
   rtt_ = convert_to_float(rtt);
+  const float earlier_duration = duration_;
   duration_ = static_cast<float>(request.size +
                                  std::uint64_t{profile.count_packets(request.size)} * kHeaderSize) /
               profile.byte_rate;
@@ -23,7 +24,9 @@ bool RoundQueue::add_round(NicContext& nic, PlaneMask planes, const WriteRequest
     unanswered_peer_ = request.destination;
     has_completion_ = false;
     uses_slots_ = 2 * duration_ >= convert_to_float(profile.drain_time);
+    schedule_.restart();
   }
+  has_schedule_ = begins_exchange ? uses_slots_ : has_schedule_ && duration_ == earlier_duration;
   next_round_ = round + 1;
   if (!has_completion_) {
     lookahead_ = {round, request.destination};
@@ -49,13 +52,13 @@ void RoundQueue::finish_round(Picoseconds now) {
 }
 
 bool RoundQueue::is_requested(const PacketHeader& reply) const {
-  const std::uint32_t position = reply.slot.round - first_round_;
+  const std::uint32_t position = reply.slot_reply.round - first_round_;
   return position < rounds_.get_size() && rounds_[position].peer == reply.source;
 }
 
 void RoundQueue::handle_slot(NicContext& nic, PlaneMask planes, const PacketHeader& reply,
-                             Picoseconds now) {
-  const SlotFields& slot = reply.slot;
+                             PeerLinks links, Picoseconds now) {
+  const SlotReplyFields& slot = reply.slot_reply;
   if (next_round_ == 0) {
     return;
   }
@@ -65,7 +68,8 @@ void RoundQueue::handle_slot(NicContext& nic, PlaneMask planes, const PacketHead
   if (is_requested(reply)) {
     Round& entry = open_round(slot.round);
     entry.slot_time = std::min(entry.slot_time, Picoseconds{slot.time_ps});
-    entry.retired_planes = slot.retired_planes;
+    entry.retired_planes = slot.advertisement.retired_planes;
+    entry.links = links;
   }
   // The receiver's destination in round k is this NIC's destination k rounds after the receiver. A
   // request at the post of that round would add a round trip to the application's window.
@@ -78,14 +82,30 @@ void RoundQueue::handle_slot(NicContext& nic, PlaneMask planes, const PacketHead
   }
 }
 
+void RoundQueue::handle_announcement(NicContext& nic, PlaneMask planes,
+                                     const ScheduleFields& fields, Picoseconds now) {
+  // Origins are comparable only between clocks that agree.
+  const float delay = convert_to_float(now - Picoseconds{fields.send_time_ps});
+  // A member that is so many rounds behind may have begun the next exchange.
+  const bool is_same_exchange = first_round_ <= 2 * fields.round + lookahead_.round_count + 2;
+  if (has_schedule_ && next_round_ != 0 && delay > 0 && delay < rtt_ && is_same_exchange) {
+    schedule_.handle_announcement(nic, planes, fields, now);
+  }
+}
+
 Picoseconds RoundQueue::poll_send_time(NicContext& nic, PlaneMask planes,
-                                       std::uint32_t connection_index, Picoseconds now) {
+                                       std::uint32_t connection_index, std::uint32_t unsent_count,
+                                       Picoseconds now) {
   const Round& round = rounds_[0];
   if (round.connection_index != connection_index) {
     return get_deadline();
   }
   if (round.slot_time != kNever) {
-    return std::min(round.slot_time, get_deadline());
+    // With a window of 1, every member pauses in each round. No round follows the last one.
+    const bool is_scheduled =
+        has_schedule_ && lookahead_.round_count > 1 && first_round_ + 1 < end_round_;
+    return std::min(is_scheduled ? poll_schedule(nic, planes, unsent_count, now) : round.slot_time,
+                    get_deadline());
   }
   const Picoseconds repeat_interval = convert_to_duration(2 * rtt_);
   if (now >= request_time_ + repeat_interval) {
@@ -97,6 +117,27 @@ Picoseconds RoundQueue::poll_send_time(NicContext& nic, PlaneMask planes,
     }
   }
   return request_time_ + repeat_interval;
+}
+
+// The send time of the first round, which has a slot and `unsent_count` packets left.
+Picoseconds RoundQueue::poll_schedule(NicContext& nic, PlaneMask planes, std::uint32_t unsent_count,
+                                      Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  // A slot is late by the queues on the previous sender's routes, and a wait for it would delay
+  // every member. Below the line rate, the receiver has the spare capacity to drain an overlap.
+  const Picoseconds overlap = schedule_.get_lag_rate(now) > 0
+                                  ? std::min(profile.drain_time, profile.round_trip) / 4
+                                  : Picoseconds{0};
+  const float unsent_time =
+      std::min(static_cast<float>(unsent_count) / profile.packet_rate, duration_);
+  const Picoseconds position =
+      first_round_ * convert_to_duration(duration_) - convert_to_duration(unsent_time);
+  const Picoseconds time =
+      std::max(rounds_[0].slot_time - overlap, schedule_.find_send_time(profile, position, now));
+  if (time <= now) {
+    schedule_.record_position(nic, planes, first_round_, position, now);
+  }
+  return time;
 }
 
 Picoseconds RoundQueue::get_deadline() const {
@@ -115,20 +156,22 @@ void RoundQueue::request_slot(NicContext& nic, PlaneMask planes, std::uint32_t r
                               Picoseconds now) {
   Round& entry = open_round(round);
   entry.peer = peer;
+  schedule_.add_peer(round, peer);
   entry.slot_time = kNever;
   entry.retired_planes = 0;
+  entry.links = {};
   send_request(nic, planes, round, peer, duration_, now);
 }
 
 void RoundQueue::send_request(NicContext& nic, PlaneMask planes, std::uint32_t round, NicId peer,
                               float duration, Picoseconds now) const {
-  queue_slot_packet(nic, planes, peer, 0,
+  queue_slot_packet(nic, planes, peer, 0, &PacketHeader::slot,
                     {.time_ps = now.count(),
                      .round = round,
                      .duration = duration,
                      .rtt = rtt_,
                      .lookahead = lookahead_,
-                     .retired_planes = 0});
+                     .reserved = 0});
 }
 
 }  // namespace spray::transport

@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "transport/path/link_directory.hpp"
+#include "transport/scheduling/round_schedule.hpp"
 #include "transport/scheduling/slot_packet.hpp"
 
 namespace spray::transport {
@@ -21,7 +23,11 @@ class RoundQueue {
   void record_completion() { has_completion_ = true; }
   // Whether `reply` answers the request of an unsent round.
   [[nodiscard]] bool is_requested(const PacketHeader& reply) const;
-  void handle_slot(NicContext& nic, PlaneMask planes, const PacketHeader& reply, Picoseconds now);
+  // `links` are those that `reply` advertises.
+  void handle_slot(NicContext& nic, PlaneMask planes, const PacketHeader& reply, PeerLinks links,
+                   Picoseconds now);
+  void handle_announcement(NicContext& nic, PlaneMask planes, const ScheduleFields& fields,
+                           Picoseconds now);
   // Calls `release` with the connection index of each unsent round.
   template <typename Release>
   void stop_ordering(Release release) {
@@ -38,13 +44,15 @@ class RoundQueue {
     return rounds_.is_empty() ? kNoIndex : rounds_[0].connection_index;
   }
   // The planes on which the peer of the first round does not receive. Requires such a round.
-  [[nodiscard]] PlaneMask get_retired_planes() const {
-    return static_cast<PlaneMask>(rounds_[0].retired_planes);
-  }
+  [[nodiscard]] PlaneMask get_retired_planes() const { return rounds_[0].retired_planes; }
+  // The retired links of that peer's leaf.
+  [[nodiscard]] PeerLinks get_retired_links() const { return rounds_[0].links; }
   // The time until which the ordered write on connection `connection_index` waits, unless a slot
-  // arrives or another round finishes. Repeats an overdue request.
+  // arrives or another round finishes. Repeats an overdue request. The write has `unsent_count`
+  // packets left.
   [[nodiscard, gnu::noinline]] Picoseconds poll_send_time(NicContext& nic, PlaneMask planes,
                                                           std::uint32_t connection_index,
+                                                          std::uint32_t unsent_count,
                                                           Picoseconds now);
   // After this time the first round no longer delays the others: its peer is too late or too slow.
   [[nodiscard]] Picoseconds get_deadline() const;
@@ -55,12 +63,15 @@ class RoundQueue {
     return uses_slots_ && next_round_ != 0 ? std::optional(lookahead_) : std::nullopt;
   }
 
-  [[nodiscard]] std::size_t get_memory_size() const { return rounds_.get_memory_size(); }
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return rounds_.get_memory_size() + schedule_.get_memory_size();
+  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(rounds_, first_round_, next_round_, end_round_, unanswered_peer_, lookahead_,
-            has_completion_, uses_slots_, rtt_, duration_, first_round_time_, request_time_);
+            has_completion_, uses_slots_, rtt_, duration_, first_round_time_, request_time_,
+            has_schedule_, schedule_);
   }
 
  private:
@@ -68,9 +79,13 @@ class RoundQueue {
     Picoseconds slot_time = kNever;
     NicId peer = kNoIndex;                      // That has its request; perhaps a prediction.
     std::uint32_t connection_index = kNoIndex;  // Until it is posted.
-    std::uint64_t retired_planes = 0;           // A PlaneMask, from the reply.
+    PlaneMask retired_planes = 0;               // From the reply, like `links`.
+    PeerLinks links{};
+    std::uint32_t padding = 0;
   };
 
+  [[nodiscard]] Picoseconds poll_schedule(NicContext& nic, PlaneMask planes,
+                                          std::uint32_t unsent_count, Picoseconds now);
   // Requires `round` >= `first_round_`.
   Round& open_round(std::uint32_t round);
   void request_slot(NicContext& nic, PlaneMask planes, std::uint32_t round, NicId peer,
@@ -86,10 +101,12 @@ class RoundQueue {
   Lookahead lookahead_{};
   bool has_completion_ = false;
   bool uses_slots_ = false;
+  bool has_schedule_ = false;        // It uses slots, and its writes so far have one size.
   float rtt_ = 0;                    // In picoseconds.
   float duration_ = 0;               // Of the latest write at the line rate, in picoseconds.
   Picoseconds first_round_time_{0};  // Since when the first round is posted and first.
   Picoseconds request_time_{0};      // That, or the latest repeat of its request.
+  RoundSchedule schedule_;
 };
 
 }  // namespace spray::transport

@@ -14,6 +14,8 @@ class ShareTable {
   static constexpr float kMinEqualShare = 0.625F;
   // Of all connections of normal priority, while one has high priority.
   static constexpr float kNormalShare = 1.0F / 16;
+  // An `announced_count` with which the minimum share is below that of any size.
+  static constexpr std::uint32_t kNeverRaised = 1U << 30;
 
   // What each connection keeps.
   struct Entry {

@@ -129,11 +129,12 @@ void SlotArbiter::answer_requests(NicContext& nic, PlaneMask planes, Picoseconds
 // The request and the data take about equally long, so the clocks need not agree.
 void SlotArbiter::send_reply(NicContext& nic, PlaneMask planes, const Request& request,
                              Picoseconds slot_time) const {
-  SlotFields reply = request.fields;
-  reply.time_ps += (slot_time - request.request_time).count();
-  reply.lookahead = lookahead_;
-  reply.retired_planes = nic.location.plane_mask & ~planes;
-  queue_slot_packet(nic, planes, request.source, HeaderFlags::kIsDemandReply, reply);
+  queue_slot_packet(nic, planes, request.source, HeaderFlags::kIsDemandReply,
+                    &PacketHeader::slot_reply,
+                    {.time_ps = request.fields.time_ps + (slot_time - request.request_time).count(),
+                     .round = request.fields.round,
+                     .lookahead = lookahead_,
+                     .advertisement = {nic.location.plane_mask & ~planes, links_}});
 }
 
 // Removes the requests from `min_round` on.
@@ -142,8 +143,10 @@ void SlotArbiter::refuse_requests(NicContext& nic, PlaneMask planes, std::uint32
     if (request.fields.round < min_round) {
       return false;
     }
-    queue_slot_packet(nic, planes, request.source,
-                      HeaderFlags::kIsDemandReply | HeaderFlags::kIsSlotRefused, request.fields);
+    queue_slot_packet(
+        nic, planes, request.source, HeaderFlags::kIsDemandReply | HeaderFlags::kIsSlotRefused,
+        &PacketHeader::slot_reply,
+        {.time_ps = 0, .round = request.fields.round, .lookahead = {}, .advertisement = {}});
     return true;
   });
 }

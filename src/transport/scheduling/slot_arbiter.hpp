@@ -21,13 +21,15 @@ class SlotArbiter {
   // Takes the first member of a data stripe, and returns whether it belongs to a slot.
   [[nodiscard, gnu::noinline]] bool record_stripe(NicContext& nic, PlaneMask planes,
                                                   const PacketHeader& header, Picoseconds now);
+  // The replies advertise `links`, since each round can have a new connection.
+  void set_links(LinkAdvertisement links) { links_ = links; }
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
 
   [[nodiscard]] std::size_t get_memory_size() const { return requests_.get_memory_size(); }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(requests_, next_round_, is_refusing_, lookahead_);
+    archive(requests_, next_round_, is_refusing_, lookahead_, links_);
   }
 
  private:
@@ -51,6 +53,7 @@ class SlotArbiter {
   std::uint32_t next_round_ = kNoIndex;  // That has no slot.
   bool is_refusing_ = false;  // Other traffic has met this exchange, in either direction.
   Lookahead lookahead_{};
+  LinkAdvertisement links_{};
 };
 
 }  // namespace spray::transport

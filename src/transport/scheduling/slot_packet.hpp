@@ -15,13 +15,14 @@ inline float compute_slot_timeout(float rtt, float duration, std::uint32_t round
 
 // A lost request or reply would stall every member until its repeat, so each takes two of `planes`,
 // or two spines of the only one.
-inline void queue_slot_packet(NicContext& nic, PlaneMask planes, NicId peer, std::uint8_t flags,
-                              const SlotFields& fields) {
+template <typename Fields>
+void queue_slot_packet(NicContext& nic, PlaneMask planes, NicId peer, std::uint8_t flags,
+                       Fields PacketHeader::*member, const Fields& fields) {
   const auto queue_packet = [&](std::uint32_t label) {
     PacketHeader& header = nic.queue_control_packet(PacketKind::kDemand, peer,
                                                     nic.ports.take_in_rotation(planes, 2), label);
     header.flags = HeaderFlags::kIsSlot | flags;
-    header.slot = fields;
+    header.*member = fields;
   };
   const std::uint32_t label = nic.draw_label();
   queue_packet(label);

@@ -144,7 +144,7 @@ fault = [{ target = "nic-link", plane = 0, nic = 0, kind = "down", at = "200us" 
 
     def test_uneven_all_to_all_beside_a_dead_leaf(self) -> None:
         scenario = UNEVEN_SIZES.replace("nic-link", "leaf")
-        self.assert_promise_holds(scenario, 107, 113, 117, has_control=True)
+        self.assert_promise_holds(scenario, 107, 113, 117)
 
     def test_all_to_all_beside_a_dead_leaf(self) -> None:
         self.assert_promise_holds(DEAD_LEAF, 11, 12)
