@@ -407,7 +407,8 @@ class SlowSuspectsTest(SuspectsTestCase):
         self.assertNotIn("confirmed", self.list_statuses())
 
     def test_names_exactly_the_five_bad_links(self) -> None:
-        self.compute_digest(str(CASE_DIRECTORY / "five-bad-links.toml"))
+        # In 20 steps the 0.1% link can corrupt under ten packets, which fit its spine too.
+        self.compute_digest(str(CASE_DIRECTORY / "five-bad-links.toml"), "--set=job.steps=40")
         self.assertCountEqual(
             [",".join(list(row.values())[:6]) for row in self.read_rows("last/suspects.csv")],
             [
