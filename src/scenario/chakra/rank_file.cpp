@@ -223,16 +223,29 @@ std::optional<RankFileName> parse_file_name(std::filesystem::path name) {
   return RankFileName{name.stem().stem().string(), static_cast<trace::Rank>(rank)};
 }
 
+std::string read_rank_bytes(const std::filesystem::path& path, trace::Rank rank) try {
+  return read_input_file(path, kMaxGraphFileSize);
+} catch (const InputError& error) {
+  throw InputError(fmt::format("{} (rank {})", error.what(), rank));
+}
+
+// `gzip --keep` leaves "X.et" beside "X.et.gz", but so does a new capture beside an old one.
+void check_duplicate_files(const TraceFiles& files) {
+  for (std::size_t index = 1; index < files.ranks.size(); ++index) {
+    const auto& [previous_rank, previous_path] = files.ranks[index - 1];
+    const auto& [rank, path] = files.ranks[index];
+    if (rank == previous_rank &&
+        read_rank_bytes(path, rank) != read_rank_bytes(previous_path, rank)) {
+      throw InputError(fmt::format("{} and {} are different traces of rank {}; remove one of them",
+                                   previous_path.string(), path.string(), rank));
+    }
+  }
+}
+
 }  // namespace
 
 RankFile read_rank_file(const std::filesystem::path& path, trace::Rank rank) {
-  std::string bytes;
-  try {
-    bytes = read_input_file(path, kMaxGraphFileSize);
-  } catch (const InputError& error) {
-    throw InputError(fmt::format("{} (rank {})", error.what(), rank));
-  }
-  return RankParser(path, rank).parse_messages(bytes);
+  return RankParser(path, rank).parse_messages(read_rank_bytes(path, rank));
 }
 
 TraceFiles find_trace_files(const std::filesystem::path& prefix) {
@@ -270,9 +283,9 @@ TraceFiles find_trace_files(const std::filesystem::path& prefix) {
     }
     name = traces.begin()->first;
   }
-  // Of "X.et" and "X.et.gz", the first counts.
   TraceFiles files = std::move(traces.at(name));
   std::ranges::sort(files.ranks);
+  check_duplicate_files(files);
   const auto duplicates =
       std::ranges::unique(files.ranks, {}, [](const auto& file) { return file.first; });
   files.ranks.erase(duplicates.begin(), duplicates.end());

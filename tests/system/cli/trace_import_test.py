@@ -113,6 +113,16 @@ class ChakraTest(CliTestCase):
             self.import_trace(prefix=prefix)
             self.assertEqual(self.read_file("out.graph"), expected_graph)
 
+    def test_two_files_of_one_rank_must_have_the_same_contents(self) -> None:
+        contents = (self.directory / "model.1.et").read_bytes()
+        compressed_path = self.directory / "model.1.et.gz"
+        compressed_path.write_bytes(gzip.compress(contents + encode_node(7, COMPUTE, num_ops=1)))
+        self.assert_import_refused("model.1.et and model.1.et.gz are different traces of rank 1")
+
+        compressed_path.write_bytes(gzip.compress(contents))
+        self.write_file("._model.1.et", "The attributes that macOS adds to an archive")
+        self.import_trace("--groups=groups.json", prefix=".")
+
     def test_a_capture_has_its_groups_inside_and_its_control_edges_are_ignored(self) -> None:
         for rank in range(4):
             groups = [{"pg_name": "7", "ranks": [rank % 2, rank % 2 + 2], "group_size": 2}]
