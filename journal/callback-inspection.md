@@ -37,6 +37,23 @@ The wrong guess was that an imprecise answer costs only a wait. The random progr
 
 The timer is back, and with it the known issue and its expected failure. `CallbackTest` in tests/system/torch/check_matching.py has a test for each of the three programs.
 
+## Failing the mismatch without an inspection
+
+The idea: each collective's signature says whether it is called inside a callback and whether it has passed one, and the ranks fail before any result when those two meet.
+It needs the first fact on a rank whose callback ran inline, and nothing supplies that exactly. It was not built; this is from PyTorch's `ivalue_inl.h`.
+
+| Source of the fact | Why it is not exact |
+| --- | --- |
+| State of PyTorch | `Future::addCallback` of a complete future calls the callback directly. On the CPU that changes nothing in the thread or the future |
+| Futures of the back end's own | The class is final. The future can also be another back end's, the result of `then` or `collect_all`, or a plain `torch.futures.Future`, as in the expected failure |
+| The Python stack | `then` of the futures that `get_future` returns is a built-in method, and has no frame |
+| The native stack | `addCallback` and `invokeCallback` are templates that the compiler may inline, so no symbol marks them |
+| Wrappers around `then` and `add_done_callback` | They change PyTorch for every back end, as the reverted attempt did, and miss callbacks in C++ |
+| `sys.setprofile` | It sees built-in calls, but slows every call, and a profiler replaces it |
+
+The second fact alone is exact, but a rank that has passed a callback which only sets a flag would then fail, and with it the first program above.
+Even both facts would miss a rank that waits for its future and calls the collective without a callback.
+
 ## Options that were not built
 
 | Option | Why not |
