@@ -72,6 +72,31 @@ One refusal [failed a paused peer](bugs/one-refusal-fails-paused-peer.md) if a f
 TCP had first been rejected for a firewall that admits only UDP. That was a wrong guess: the error queue tells such a firewall's ICMP error from a reset (Linux 5.8), and a dropped connection only brings back the slow rule.
 The port is the last plane's, since a program is likelier to use the number of `SPRAY_PORT` for a TCP port of its own.
 
+## Ranks with several endpoints
+
+A PyTorch rank has an endpoint for each thread of each group, and [took up to 26 s](bugs/torch-killed-host-exceeds-13-s.md). A raw ICMP socket showed who got each refusal:
+a rank that had one took the next one or two as well, with the queries of its failure report and of its other endpoints.
+The table has the seconds until the last of eight survivors fails, with one group, four threads and one address, at a machine load of 20 to 60.
+
+| Design | Runs |
+| --- | --- |
+| Before | 12.1 to 17.1 |
+| An abort closes in 1 s, and gives up a connection after 0.5 s of silence | 14.1, 15.0, 15.2, 17.1 |
+| It gives up at once those whose liveness port is closed, in place of that silence | 11.0, 15.1, 17.1, 18.1 |
+| A report that has failed is also not repeated. Chosen | 8.0, 9.0, 9.1, 9.1, 10.0 |
+
+The wrong guess was that the close took those refusals. The report did: it was posted again after each failure, for its whole second, first on the endpoint that had the refusal and then on the others.
+Now an abort after a kill takes milliseconds, and each refusal from the fifth second on fails another rank.
+
+Several groups still miss 13 s. Eight ranks with two groups each took 10.5 and 14.1 s, and with three 15.1 and 20.1 s. Each group fails by itself and needs the refusal of one of its own ports, so 24 groups cannot be served by 19 refusals.
+
+| Option that was not built | Reason |
+| --- | --- |
+| Share the refusals among a process's endpoints | It orders them better, but adds none. It would also withhold queries from the live peers of healthy groups |
+| A reset, with the refusal of another port of that host or process | Behind a firewall that resets TCP, an ordinary close of one group would fail a paused peer in another |
+| A reset from a liveness port that has accepted a connection earlier | A firewall that begins to reset TCP would fail a paused peer, without rejecting any UDP port |
+| An idle TCP connection to each peer, which its kernel resets | Exact, and without a rate limit. But every endpoint needs a descriptor for each peer, beside its 33, and a reset that is lost is not repeated, so all present rules would stay |
+
 ## Close
 
 The journal had rejected a confirmation, because a satisfied sender that has exited is as silent as one in an outage. Two things separate them now: a sender that closes says so, and one that exits has a closed port.

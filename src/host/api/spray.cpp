@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/error.hpp"
+#include "host/api/abort.hpp"
 #include "host/api/compact_address.hpp"
 #include "host/api/last_error.hpp"
 #include "host/api/open_backend.hpp"
@@ -120,6 +121,10 @@ spray_result spray_open_endpoint(const spray_options* options, spray_endpoint** 
 }
 
 void spray_close_endpoint(spray_endpoint* endpoint) { delete endpoint; }
+
+void spray_private_begin_abort(spray_endpoint* endpoint) noexcept {
+  endpoint->backend->begin_abort();
+}
 
 spray_result spray_get_address(spray_endpoint* endpoint, spray_address* address) {
   return run_call(

@@ -58,6 +58,9 @@ class Backend {
   // Has no effect on a network whose acknowledgements cost the host nothing.
   virtual void defer_acknowledgements() {}
 
+  // See host/api/abort.hpp. Has no effect on a network where a close waits for no peer.
+  virtual void begin_abort() noexcept {}
+
   virtual void plan_drain(const transport::DrainedComponent& component, Picoseconds delay,
                           Picoseconds duration) = 0;
 

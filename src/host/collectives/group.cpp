@@ -53,7 +53,7 @@ Group::Group(int rank, std::size_t thread_count, const messaging::EndpointSettin
 Group::~Group() {
   {
     const std::lock_guard lock(mutex_);
-    is_aborted_ = true;
+    stop_kind_ = std::max(stop_kind_, StopKind::kClose);
   }
   state_change_.notify_all();
   thread_.join();
@@ -77,10 +77,11 @@ void Group::wait_for_collectives() {
   state_change_.wait(lock, [this] { return collective_count_ == 0; });
 }
 
-void Group::abort_group(std::string cause) {
+void Group::stop_group(StopKind kind, std::string cause) {
   std::unique_lock lock(mutex_);
-  if (!std::exchange(is_aborted_, true)) {
-    abort_cause_ = std::move(cause);
+  if (stop_kind_ == StopKind::kNone) {
+    stop_kind_ = kind;
+    stop_cause_ = std::move(cause);
   }
   state_change_.notify_all();
   state_change_.wait(lock, [this] { return is_closed_; });
@@ -89,13 +90,21 @@ void Group::abort_group(std::string cause) {
 // Nothing after the exception needs memory.
 void Group::run_thread() {
   std::exception_ptr failure;
+  StopKind stop_kind = StopKind::kAbort;
   try {
-    run_jobs();
+    stop_kind = run_jobs();
+    throw messaging::GroupError(stop_cause_);  // It no longer changes.
   } catch (...) {
     failure = std::current_exception();
   }
-  std::ranges::for_each(workers_, &LaneWorker::request_abort);
-  peers_.endpoint.fail_group(failure);
+  for (LaneWorker& worker : workers_) {
+    worker.request_stop(stop_kind);
+  }
+  if (stop_kind == StopKind::kClose) {
+    peers_.endpoint.close_group("the group is closed");
+  } else {
+    peers_.endpoint.fail_group(failure);
+  }
   for (LaneWorker& worker : workers_) {
     // An error on one thread fails the peers, whose failure can reach another thread first.
     const std::exception_ptr error = worker.join_thread();
@@ -106,13 +115,14 @@ void Group::run_thread() {
   fail_jobs(failure);
 }
 
-void Group::run_jobs() {
+StopKind Group::run_jobs() {
   for (PollPacer pacer;;) {
     std::unique_lock lock(mutex_);
-    state_change_.wait(lock,
-                       [this] { return has_job() || !submitted_jobs_.empty() || is_aborted_; });
-    if (is_aborted_) {
-      throw messaging::GroupError(abort_cause_);
+    state_change_.wait(lock, [this] {
+      return has_job() || !submitted_jobs_.empty() || stop_kind_ != StopKind::kNone;
+    });
+    if (stop_kind_ != StopKind::kNone) {
+      return stop_kind_;
     }
     bool has_advanced = !submitted_jobs_.empty();
     while (!submitted_jobs_.empty()) {

@@ -33,7 +33,7 @@ class Group {
         const NameExchange& exchange_names);
   Group(const Group&) = delete;
   Group& operator=(const Group&) = delete;
-  // Aborts the jobs that have not finished.
+  // As close_group.
   ~Group();
 
   [[nodiscard]] Membership get_membership() const {
@@ -46,8 +46,10 @@ class Group {
   // Waits until no collective is left.
   void wait_for_collectives();
 
-  // Returns when every job has finished and the endpoints are closed.
-  void abort_group(std::string cause);
+  // These fail the unfinished jobs, and return when the endpoints are closed. A close waits until
+  // the peers have their last acknowledgements, which can take the timeout.
+  void close_group(std::string cause) { stop_group(StopKind::kClose, std::move(cause)); }
+  void abort_group(std::string cause) { stop_group(StopKind::kAbort, std::move(cause)); }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -61,9 +63,10 @@ class Group {
     ScheduleRunner runner;
   };
 
+  void stop_group(StopKind kind, std::string cause);
   void run_thread();
-  // Throws at an error or an abort.
-  [[noreturn]] void run_jobs();
+  // Returns when a stop is requested.
+  StopKind run_jobs();
   // These return whether a step has ended.
   bool advance_jobs();
   bool advance_job(RunningJob& running);
@@ -84,8 +87,8 @@ class Group {
   std::condition_variable state_change_;
   std::list<Job> submitted_jobs_;
   std::size_t collective_count_ = 0;  // Those that have not finished.
-  bool is_aborted_ = false;
-  std::string abort_cause_ = "the group was destroyed";
+  StopKind stop_kind_ = StopKind::kNone;
+  std::string stop_cause_ = "the group was destroyed";
   std::exception_ptr failure_;  // Once it is set, the endpoints are closed and no job is accepted.
   bool is_closed_ = false;
 

@@ -12,7 +12,7 @@ LaneWorker::LaneWorker(int rank, Share share, const messaging::EndpointSettings&
       thread_(backend::start_library_thread("spray-lanes", [this] { run_thread(); })) {}
 
 std::exception_ptr LaneWorker::join_thread() {
-  request_abort();
+  request_stop(StopKind::kClose);
   if (thread_.joinable()) {
     thread_.join();
   }
@@ -37,29 +37,35 @@ bool LaneWorker::is_finished() {
   return !is_running_;
 }
 
-void LaneWorker::request_abort() {
+void LaneWorker::request_stop(StopKind kind) {
   const std::lock_guard lock(mutex_);
-  is_aborted_ = true;
+  if (!is_stopping()) {
+    stop_kind_ = kind;
+  }
   state_change_.notify_one();
 }
 
 void LaneWorker::run_thread() {
   try {
-    while (!is_aborted_) {
+    while (!is_stopping()) {
       run_collective();
     }
   } catch (...) {
     const std::lock_guard lock(mutex_);
     error_ = std::current_exception();
   }
-  peers_.endpoint.fail_group("the group has failed");
+  if (stop_kind_ == StopKind::kClose) {
+    peers_.endpoint.close_group("the group is closed");
+  } else {
+    peers_.endpoint.fail_group("the group has failed");
+  }
 }
 
 void LaneWorker::run_collective() {
   std::unique_lock lock(mutex_);
-  state_change_.wait(lock, [this] { return is_running_ || is_aborted_; });
+  state_change_.wait(lock, [this] { return is_running_ || is_stopping(); });
   lock.unlock();
-  for (PollPacer pacer; !is_aborted_;) {
+  for (PollPacer pacer; !is_stopping();) {
     const bool has_advanced = runner_.advance_lanes();
     if (runner_.is_finished()) {
       lock.lock();

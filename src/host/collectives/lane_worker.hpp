@@ -7,6 +7,9 @@
 
 namespace spray::collectives {
 
+// kClose waits until the peers have their last acknowledgements.
+enum class StopKind : std::uint8_t { kNone, kClose, kAbort };
+
 // Runs one share of a group's large collectives, on an endpoint and a thread of its own. One thread
 // receives for an endpoint, and is the limit of its rate.
 class LaneWorker {
@@ -23,13 +26,15 @@ class LaneWorker {
   // Rethrows the error that has ended the thread.
   [[nodiscard]] bool is_finished();
 
-  // Makes the thread fail the endpoint's group, and does not wait for that.
-  void request_abort();
+  // Makes the thread close the endpoint, and does not wait for that. The first request counts.
+  void request_stop(StopKind kind);
 
-  // Aborts, and returns when the endpoint is closed. The result is the thread's error, or null.
+  // Requests a close, and returns when the endpoint is closed. The result is the thread's error, or
+  // null.
   std::exception_ptr join_thread();
 
  private:
+  [[nodiscard]] bool is_stopping() const { return stop_kind_ != StopKind::kNone; }
   void run_thread();
   void run_collective();
 
@@ -40,7 +45,7 @@ class LaneWorker {
   std::mutex mutex_;  // Guards the next two members, and the change of the third.
   bool is_running_ = false;
   std::exception_ptr error_;
-  std::atomic<bool> is_aborted_ = false;
+  std::atomic<StopKind> stop_kind_ = StopKind::kNone;
   std::condition_variable state_change_;
   std::thread thread_;
 };

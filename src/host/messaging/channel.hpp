@@ -68,6 +68,7 @@ class Channel {
 
   // After a failure: WriteQueue::report_failure.
   void report_failure();
+  [[nodiscard]] bool has_failed_report() const { return writes_.has_failed_report(); }
 
   // Makes the peer's further records, payloads and replies fail. For a failure or a close.
   void revoke_regions();

@@ -36,7 +36,7 @@ GroupEndpoint::GroupEndpoint(const EndpointSettings& settings,
 }
 
 // `progress_thread_` can poll until it is destroyed.
-GroupEndpoint::~GroupEndpoint() { fail_group("the endpoint is closed"); }
+GroupEndpoint::~GroupEndpoint() { close_group("the endpoint is closed"); }
 
 template <typename Function>
 void GroupEndpoint::use_messenger(Function function) {
@@ -48,7 +48,7 @@ void GroupEndpoint::use_messenger(Function function) {
       return;
     } catch (...) {
       failure_ = std::current_exception();
-      close_messenger();
+      abort_messenger();
     }
   }
   throw_failure();
@@ -120,7 +120,7 @@ void GroupEndpoint::make_progress(std::chrono::nanoseconds timeout) {
   });
 }
 
-void GroupEndpoint::fail_group(const char* cause) noexcept {
+void GroupEndpoint::close_group(const char* cause) noexcept {
   const std::lock_guard lock(mutex_);
   if (messenger_) {
     failure_cause_ = cause;
@@ -128,11 +128,19 @@ void GroupEndpoint::fail_group(const char* cause) noexcept {
   }
 }
 
+void GroupEndpoint::fail_group(const char* cause) noexcept {
+  const std::lock_guard lock(mutex_);
+  if (messenger_) {
+    failure_cause_ = cause;
+    abort_messenger();
+  }
+}
+
 void GroupEndpoint::fail_group(std::exception_ptr error) noexcept {
   const std::lock_guard lock(mutex_);
   if (messenger_) {
     failure_ = std::move(error);
-    close_messenger();
+    abort_messenger();
   }
 }
 
@@ -158,6 +166,11 @@ void GroupEndpoint::finish_requests() {
   if (failure) {
     std::rethrow_exception(failure);
   }
+}
+
+void GroupEndpoint::abort_messenger() noexcept {
+  messenger_->begin_abort();
+  close_messenger();
 }
 
 void GroupEndpoint::close_messenger() noexcept {

@@ -64,7 +64,9 @@ class GroupEndpoint {
   // Other threads' calls wait meanwhile, so `timeout` should be short.
   void make_progress(std::chrono::nanoseconds timeout = {});
 
-  // These have no effect after a failure. `cause` is a literal.
+  // These have no effect after a failure. `cause` is a literal. Only close_group and the destructor
+  // wait until each peer has its last acknowledgement, which can take the timeout.
+  void close_group(const char* cause) noexcept;
   void fail_group(const char* cause) noexcept;
   void fail_group(std::exception_ptr error) noexcept;
   [[nodiscard]] bool has_failed() const { return has_failed_; }
@@ -74,6 +76,7 @@ class GroupEndpoint {
   template <typename Function>
   void use_messenger(Function function);
   void finish_requests();
+  void abort_messenger() noexcept;
   void close_messenger() noexcept;
   [[noreturn]] void throw_failure() const;
   bool make_background_progress();

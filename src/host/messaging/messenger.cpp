@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "host/api/abort.hpp"
 
 namespace spray::messaging {
 namespace {
@@ -55,6 +56,7 @@ auto Messenger::run_or_terminate(Function function) {
                                            ? "no memory is left for a message or an operation"
                                            : error.what());
       revoke_all_regions();
+      begin_abort();
       endpoint_.reset();
     }
     throw;
@@ -153,6 +155,12 @@ void Messenger::linger_before_close(const std::function<void()>& poll_other_endp
   }
 }
 
+void Messenger::begin_abort() noexcept {
+  if (endpoint_) {
+    spray_private_begin_abort(endpoint_->get_handle());
+  }
+}
+
 void Messenger::abort_channels(std::chrono::nanoseconds timeout) noexcept try {
   run_or_terminate([&] {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
@@ -170,7 +178,9 @@ void Messenger::abort_channels(std::chrono::nanoseconds timeout) noexcept try {
         channel->report_failure();
       }
       make_progress(kWaitPeriod);
-      std::erase_if(uninformed_channels, std::not_fn(&Channel::needs_progress));
+      std::erase_if(uninformed_channels, [](const Channel* channel) {
+        return !channel->needs_progress() || channel->has_failed_report();
+      });
     }
   });
 } catch (const std::exception& error) {

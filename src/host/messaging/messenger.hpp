@@ -44,7 +44,11 @@ class Messenger {
   [[nodiscard]] spray_write_status finish_operations(
       const std::function<void()>& poll_other_endpoints);
 
-  // Fails every channel, and waits at most `timeout` until the peers that had not failed know it.
+  // See host/api/abort.hpp.
+  void begin_abort() noexcept;
+
+  // Fails every channel, and waits at most `timeout` until the peers that had not failed know it,
+  // or have ended.
   void abort_channels(std::chrono::nanoseconds timeout) noexcept;
 
   // The last call before the destructor. libspray may wait for a peer, so `lock` is released

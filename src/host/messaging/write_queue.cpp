@@ -193,6 +193,8 @@ void WriteQueue::handle_completion(spray_write_status status) {
     // The contact key is invalid only if the peer has closed.
     if (status == SPRAY_WRITE_OK || status == SPRAY_WRITE_INVALID_KEY) {
       reported_status_ = *report;
+    } else {
+      has_failed_report_ = true;
     }
   }
   --context_.write_count;

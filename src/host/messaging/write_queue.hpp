@@ -131,6 +131,7 @@ class WriteQueue {
   [[nodiscard]] bool has_unreported_status() const {
     return reported_status_ < get_failure_status();
   }
+  [[nodiscard]] bool has_failed_report() const { return has_failed_report_; }
 
  private:
   Entry& append_entry(RmaTarget target, std::span<const std::byte> source,
@@ -152,6 +153,7 @@ class WriteQueue {
   std::uint32_t upper_bits_ = 0;  // The value of the latest kUpperBits.
   spray_write_status failure_ = SPRAY_WRITE_OK;
   bool has_lost_transmit_ = false;
+  bool has_failed_report_ = false;
   PeerStatus reported_status_ = PeerStatus::kAlive;  // What the peer knows of this side.
   std::optional<PeerStatus> outstanding_report_;
   // A channel's queues are lists because an empty std::deque allocates 576 bytes.

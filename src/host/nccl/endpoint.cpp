@@ -73,7 +73,7 @@ void Endpoint::close_after_connections() {
 
 void Endpoint::close_if_due() {
   if (is_close_requested_ && established_count_ == 0) {
-    group_.fail_group("the communicator was destroyed");
+    group_.close_group("the communicator was destroyed");
   }
 }
 

@@ -76,7 +76,7 @@ Backend::Backend(std::shared_ptr<collectives::Group> group, std::chrono::millise
 void Backend::shutdown() {
   std::ignore = wait_for_group_callbacks(group_.get(), options_->timeout);
   group_->wait_for_collectives();
-  group_->abort_group("the process group was destroyed");
+  group_->close_group("the process group was destroyed");
 }
 
 void Backend::abort() { group_->abort_group("the process group was aborted"); }

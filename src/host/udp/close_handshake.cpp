@@ -11,7 +11,7 @@ namespace {
 // A sender that lacks an ACK asks for it at least once a second. After this long without a packet
 // it has none outstanding, or both directions are down, and the close must not hang in that outage.
 constexpr WallTime::duration kMaxPeerSilence = std::chrono::seconds{10};
-// The same if its host has refused a check meanwhile, which excludes an outage.
+// The same if it has probably ended.
 constexpr WallTime::duration kMaxReachablePeerSilence = std::chrono::seconds{5};
 
 // A live sender that lacks an ACK sends a query within this time.
@@ -31,6 +31,12 @@ bool CloseHandshake::is_recent_peer(const Peer& peer, WallTime wall_time) const 
   return wall_time < peer.last_packet_time + std::min(timeout_, kMaxPeerSilence);
 }
 
+// The refusal can be that of another process on the host, and the first datagram after an outage.
+bool CloseHandshake::has_probably_ended(NicId id) {
+  return port_checker_.find_host_refusal(peers_.get_peer(id)) &&
+         port_checker_.check_liveness_port(id);
+}
+
 // A firewall may refuse some ports. A sender on a reachable host needs nothing more once each plane
 // has carried the ACK twice, unless it still asks.
 bool CloseHandshake::has_ended(NicId id, WallTime wall_time) {
@@ -41,9 +47,11 @@ bool CloseHandshake::has_ended(NicId id, WallTime wall_time) {
   if (state == PortState::kClosed && !PortChecker::is_rate_limited(peer)) {
     return copy_count >= 1;  // Every port has refused.
   }
-  return state != PortState::kUnknown && copy_count >= 2 &&
-         wall_time >= peer.last_packet_time + kMaxQueryInterval;
+  return copy_count >= 2 && wall_time >= peer.last_packet_time + kMaxQueryInterval &&
+         (state != PortState::kUnknown || has_probably_ended(id));
 }
+
+void CloseHandshake::begin_abort() { timeout_ = std::min(timeout_, kMaxQueryInterval); }
 
 void CloseHandshake::begin_close(Picoseconds now, WallTime wall_time) {
   start_time_ = next_round_time_ = wall_time;
@@ -51,8 +59,7 @@ void CloseHandshake::begin_close(Picoseconds now, WallTime wall_time) {
     const Peer& peer = peers_.get_peer(id);
     const bool is_recent = is_recent_peer(peer, wall_time);
     if (peer.has_confirmed_close ||
-        (port_checker_.find_host_refusal(peer) &&
-         wall_time >= peer.last_packet_time + kMaxReachablePeerSilence)) {
+        (wall_time >= peer.last_packet_time + kMaxReachablePeerSilence && has_probably_ended(id))) {
       continue;
     }
     if (is_recent && peer.has_sent_data) {

@@ -18,6 +18,9 @@ class CloseHandshake {
         port_checker_(port_checker),
         timeout_(timeout) {}
 
+  // Limits the close to the peers that are active, and to one of their query intervals.
+  void begin_abort();
+
   // Lists the peers to wait for, and tells the others not to wait for this endpoint.
   void begin_close(Picoseconds now, WallTime wall_time);
 
@@ -33,6 +36,7 @@ class CloseHandshake {
 
  private:
   [[nodiscard]] bool is_recent_peer(const Peer& peer, WallTime wall_time) const;
+  [[nodiscard]] bool has_probably_ended(NicId id);
   // Sends a port check.
   [[nodiscard]] bool has_ended(NicId id, WallTime wall_time);
 

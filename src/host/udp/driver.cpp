@@ -235,6 +235,13 @@ bool Driver::receive_predicted_message(bool postpones_acks) {
   return true;
 }
 
+void Driver::begin_abort() {
+  close_handshake_.begin_abort();
+  advance_clock();
+  silence_monitor_.begin_abort(clock_.get_time(), wall_time_);
+  send_batch();
+}
+
 void Driver::begin_close() {
   is_closing_ = true;
   make_progress();  // Every later ACK has the final cumulative sequence.

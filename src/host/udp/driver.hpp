@@ -74,6 +74,9 @@ class Driver {
   [[nodiscard]] bool has_completion() const { return visible_completion_count_ != 0; }
   [[nodiscard]] std::size_t take_completions(std::span<spray_completion> completions);
 
+  // See host/api/abort.hpp.
+  void begin_abort();
+
   // From now on the driver touches no application memory: it only repeats acknowledgements.
   void begin_close();
   // As make_progress, after begin_close. Returns the time of the next call, unless a socket is

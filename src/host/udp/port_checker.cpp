@@ -14,24 +14,41 @@ namespace {
 // It includes the kernel's first retransmission of the SYN, after 1 s.
 constexpr std::chrono::seconds kProbeTimeout{2};
 
+// Of check_liveness_port, in that time. Each can take a file descriptor, and block the driver.
+constexpr std::size_t kMaxProbeCount = 64;
+
+void discard_stale_checks(Peer& peer) {
+  if (peer.port_checks.silence_start_time != peer.last_packet_time) {
+    peer.port_checks = {peer.last_packet_time, peer.port_checks.silence_number + 1};
+  }
+}
+
+std::uint32_t select_checked_plane(const Peer& peer) {
+  return peer.reached_plane.value_or(0) % peer.known_plane_count;
+}
+
 }  // namespace
 
 PortState PortChecker::check_ports(NicId id) {
   Peer& peer = peers_.get_peer(id);
-  PortChecks& checks = peer.port_checks;
-  if (checks.silence_start_time != peer.last_packet_time) {
-    checks = {peer.last_packet_time, checks.silence_number + 1};
-  }
+  discard_stale_checks(peer);
   receive_refusals();
   const bool has_one_plane = is_rate_limited(peer);
-  const std::uint32_t plane = peer.reached_plane.value_or(0) % peer.known_plane_count;
+  const std::uint32_t plane = select_checked_plane(peer);
   if ((!has_one_plane || check_planes(peer, PlaneMask{1} << plane)) &&
       ((has_one_plane && is_liveness_port_closed(id, plane)) ||
        check_planes(peer, (PlaneMask{1} << peer.known_plane_count) - 1))) {
     return PortState::kClosed;
   }
-  return checks.refused_planes != 0 || find_host_refusal(peer) ? PortState::kHostRefuses
-                                                               : PortState::kUnknown;
+  return peer.port_checks.refused_planes != 0 ? PortState::kSomeRefuse : PortState::kUnknown;
+}
+
+bool PortChecker::check_liveness_port(NicId id) {
+  Peer& peer = peers_.get_peer(id);
+  discard_stale_checks(peer);
+  return is_rate_limited(peer) &&
+         (peer.port_checks.liveness_probe || probe_expiries_.size() < kMaxProbeCount) &&
+         is_liveness_port_closed(id, select_checked_plane(peer));
 }
 
 // A live peer gets one check. On loopback the refusal precedes the end of the send.

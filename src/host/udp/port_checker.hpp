@@ -12,7 +12,7 @@ namespace spray::udp {
 
 enum class PortState : std::uint8_t {
   kUnknown,
-  kHostRefuses,  // Its host is reachable: some port there has refused, possibly another peer's.
+  kSomeRefuse,
   kClosed,
 };
 
@@ -41,6 +41,10 @@ class PortChecker {
   // have yet to refuse. Call it before any other send to that peer, which would take the next
   // error.
   PortState check_ports(NicId id);
+
+  // Returns whether the liveness port of peer `id` has reset a connection since its latest packet.
+  // A firewall can do that too.
+  [[nodiscard]] bool check_liveness_port(NicId id);
 
   // The latest refusal of `peer`'s host, if that is rate-limited and `peer` has been silent since.
   [[nodiscard]] std::optional<HostRefusal> find_host_refusal(const Peer& peer) const;

@@ -52,7 +52,29 @@ bool SilenceMonitor::is_yielding_refusals(NicId id, WallTime wall_time) {
          wall_time < std::max(refusal->time, silence_start_time + delay) + delay / 2;
 }
 
+bool SilenceMonitor::check_during_abort(NicId id, WallTime wall_time) {
+  const bool has_ended = has_been_silent(peers_.get_peer(id), kMaxCheckDelay, wall_time) &&
+                         port_checker_.check_liveness_port(id);
+  if (has_ended) {
+    ended_peers_.insert(id);
+  }
+  return has_ended;
+}
+
+// The next query of a stalled connection can be a second away.
+void SilenceMonitor::begin_abort(Picoseconds now, WallTime wall_time) {
+  is_aborting_ = true;
+  for (NicId id = 1; peers_.contains_peer(id); ++id) {
+    if (endpoint_.get_stall_time(id, now) >= kMaxCheckDelay) {
+      check_during_abort(id, wall_time);
+    }
+  }
+}
+
 bool SilenceMonitor::check_connection(NicId id, Picoseconds now, WallTime wall_time) {
+  if (is_aborting_ && check_during_abort(id, wall_time)) {
+    return false;
+  }
   Peer& peer = peers_.get_peer(id);
   const auto is_silent_for = [&](Picoseconds duration) {
     return has_been_silent(peer, duration, wall_time) &&
@@ -73,7 +95,7 @@ bool SilenceMonitor::check_connection(NicId id, Picoseconds now, WallTime wall_t
   }
   peer.next_port_check_time = wall_time + kMinCheckInterval;
   if (port_checker_.check_ports(id) == PortState::kClosed && is_silent_for(end_delay_)) {
-    ended_peers_.push_back(id);
+    ended_peers_.insert(id);
   } else if (is_silent_for(kWarningDelay) && !std::exchange(has_warned_, true)) {
     const std::string text = fmt::format(
         "libspray: warning: {} has not answered for {} s. It is stopped or unreachable; writes to "

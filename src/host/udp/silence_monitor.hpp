@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "host/udp/pack_receiver.hpp"
 #include "host/udp/port_checker.hpp"
 #include "transport/endpoint.hpp"
@@ -18,6 +20,11 @@ class SilenceMonitor {
   // Call before each query or probe to `id`. Returns false if that must not be sent.
   [[nodiscard]] bool check_connection(NicId id, Picoseconds now, WallTime wall_time);
 
+  // From now on a closed liveness port alone shows that a silent peer has ended. An error costs
+  // only the report of the abort, and datagrams to closed ports would take other processes'
+  // refusals.
+  void begin_abort(Picoseconds now, WallTime wall_time);
+
   // Fails the writes to the peers that check_connection has found to have ended.
   void abort_connections();
 
@@ -34,6 +41,8 @@ class SilenceMonitor {
 
  private:
   [[nodiscard]] bool is_yielding_refusals(NicId id, WallTime wall_time);
+  // Returns whether peer `id` has ended.
+  bool check_during_abort(NicId id, WallTime wall_time);
   void scan_senders(WallTime wall_time);
 
   PeerTable& peers_;
@@ -43,7 +52,8 @@ class SilenceMonitor {
   Picoseconds timeout_;
   Picoseconds end_delay_;
   WallTime release_time_;
-  std::vector<NicId> ended_peers_;
+  std::set<NicId> ended_peers_;
+  bool is_aborting_ = false;
   bool has_warned_ = false;
 };
 

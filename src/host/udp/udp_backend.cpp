@@ -179,6 +179,16 @@ class UdpBackend final : public backend::Backend {
 
   void defer_acknowledgements() override { defers_acknowledgements_ = true; }
 
+  void begin_abort() noexcept override {
+    const auto lock = lock_driver();
+    try {
+      run_driver([this] { driver_.begin_abort(); });
+      notify_sleepers();
+    } catch (const std::exception&) {
+      return;  // A failed driver closes at once.
+    }
+  }
+
   spray_counters get_counters() override {
     const auto lock = lock_driver();
     return driver_.get_counters();

@@ -63,6 +63,21 @@ def destroy_group_beside_forked_child() -> None:
     print("OK")
 
 
+def kill_peer_of_many_groups() -> None:
+    """Each group needs a refusal, and with one address 13 s bring at most 19."""
+    groups = [dist.new_group() for _ in range(24)]
+    for group in groups:
+        dist.barrier(group)
+    if RANK == 1:
+        os.kill(os.getpid(), signal.SIGKILL)
+    start_time = time.monotonic()
+    works = [dist.irecv(torch.ones(1), 1, group) for group in groups]
+    while time.monotonic() < start_time + 13.5 and not all(work.is_completed() for work in works):
+        time.sleep(0.1)
+    print("waiting groups:", sum(not work.is_completed() for work in works), flush=True)
+    os._exit(0)
+
+
 if __name__ == "__main__":
     if sys.argv[1] == "check_sum":
         atexit.register(check_sum)  # Before the import, so that it is the last handler to run.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import unittest
 from collections.abc import Callable
 
 from mpi_test import BUILD_DIRECTORY, SOURCE_DIRECTORY, MpiTestCase, Program
@@ -92,3 +93,18 @@ class SlowFailedRankTest(TorchTestCase):
         self.check_other_ranks_fail(
             lambda _: self.hosts[-1].add_filter_rule("meta l4proto udp drop")
         )
+
+
+class SlowKnownIssueKilledGroupsTest(TorchTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.hosts = self.hosts[:2]
+        for host in self.hosts:
+            host.plane_count = 1
+        self.variables = {"SPRAY_PLANES": "2", "SPRAY_TORCH_THREADS": "1"}
+        ranks = self.start_script("tests/system/torch/check_exits.py", "kill_peer_of_many_groups")
+        self.result = ranks[0].wait_for_line("waiting groups:")
+
+    @unittest.expectedFailure
+    def test_every_group_notices_a_killed_host_within_13_seconds(self) -> None:
+        self.assertEqual(self.result, "waiting groups: 0\n")

@@ -1,1 +1,1 @@
-spray_add_test(udp spray_api)
+spray_add_test(udp spray_collectives spray_messaging spray_api)
