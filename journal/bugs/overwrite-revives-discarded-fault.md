@@ -16,6 +16,8 @@ The run's record stores the wall time of such a start. A resume takes over only 
 
 A flag would have been wrong: if a successor on another machine has continued or started the run meanwhile, its confirmed faults must count. The comparison uses the coordinators' wall clocks, like that of two runs that have not seen each other.
 
+The first fix also made such a run adopt no faults at all, and an independent test lost a later run's fault that a late worker brought. The workers' record now has the time, and only the runs before it are discarded.
+
 ## Test
 
-`test_a_run_stays_discarded_if_its_successor_stops_before_the_election` and the next one in tests/system/cli/cluster_directory_history_test.py.
+`test_a_run_stays_discarded_if_its_successor_stops_before_the_election` and the next two in tests/system/cli/cluster_directory_history_test.py.

@@ -67,13 +67,14 @@ struct ReplicatedRecord {
   std::vector<RecordKey> concurrent_keys;  // They had live workers at other addresses.
   // Earlier runs of another --join, which a worker held before it stored this record.
   std::vector<RecordKey> unresolved_keys;
+  std::uint64_t discard_epoch = 0;  // It adopts no run whose coordinators all had a lower epoch.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(key, version, scenario_checksum, role, directory_ids, expected_worker_count,
             injected_faults, build_id, progress, stage, voter_ids, next_voter_ids, lineage_id,
             is_established, has_several_addresses, start_epoch, adopts_records, superseded_keys,
-            concurrent_keys, unresolved_keys);
+            concurrent_keys, unresolved_keys, discard_epoch);
   }
 };
 

@@ -203,7 +203,7 @@ RecordKey RecordSurvey::select_key() const {
   }
   if (query_.is_directory_lost) {
     for (const RecordKey& key : list_unfinished_keys()) {
-      if (runs_.at(key).get_newest().version.fencing_epoch > query_.discard_epoch) {
+      if (has_continued_after(key, query_.discard_epoch)) {
         consider_run(key, /*is_own_run=*/false);
       }
     }
@@ -229,7 +229,8 @@ ReplicatedRecord RecordSurvey::make_successor_record(const RecordKey& key,
   } else {
     record.key = key;
     record.role = query_.role;
-    record.adopts_records = query_.is_directory_lost && query_.discard_epoch == 0 ? 1 : 0;
+    record.adopts_records = query_.is_directory_lost ? 1 : 0;
+    record.discard_epoch = query_.discard_epoch;
   }
   record.version = {fencing_epoch, 0};
   record.start_epoch = record.start_epoch == 0 ? fencing_epoch : record.start_epoch;

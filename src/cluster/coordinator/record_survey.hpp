@@ -78,6 +78,12 @@ class RecordSurvey {
   // Whether some coordinator has written the results of the newest record of `key`.
   [[nodiscard]] bool has_ended(const RecordKey& key) const;
 
+  // Whether a known coordinator of `key` had an epoch above `epoch`.
+  [[nodiscard]] bool has_continued_after(const RecordKey& key, std::uint64_t epoch) const {
+    const auto run = runs_.find(key);
+    return run != runs_.end() && run->second.get_newest().version.fencing_epoch > epoch;
+  }
+
   // The highest in any record of this scenario and name.
   [[nodiscard]] std::uint64_t get_max_epoch() const;
 

@@ -131,6 +131,12 @@ void RunReplication::handle_join(const JoinRequest& request, const ChannelPointe
   }
 }
 
+bool RunReplication::adopts_faults_of(const RecordKey& key) const {
+  const ReplicatedRecord& record = consensus_.get_record();
+  return record.adopts_records != 0 &&
+         consensus_.get_survey().has_continued_after(key, record.discard_epoch);
+}
+
 bool RunReplication::relate_other_runs() {
   const RecordSurvey& survey = consensus_.get_survey();
   ReplicatedRecord& record = consensus_.get_record();
@@ -155,15 +161,16 @@ bool RunReplication::relate_other_runs() {
         std::ranges::count(other.concurrent_keys, record.key) != 0) {
       continue;
     }
+    const bool adopts_faults = adopts_faults_of(key);
     // Two coordinators have started the run at once, and the other may have a majority.
-    if (record.adopts_records != 0 && record.is_established == 0 &&
-        record.injected_faults.empty() && record.version.revision != 0) {
+    if (adopts_faults && record.is_established == 0 && record.injected_faults.empty() &&
+        record.version.revision != 0) {
       throw FencedError("a worker holds another start of this run; take it over with --resume");
     }
     if (other.start_epoch >= record.start_epoch) {
       continue;
     }
-    if (record.adopts_records == 0 || survey.has_own_address(key)) {
+    if (!adopts_faults || survey.has_own_address(key)) {
       has_changed |= add_key(record.superseded_keys, key);
     } else if (std::ranges::count(record.superseded_keys, key) == 0) {
       require_no_faults(survey, key);
@@ -179,9 +186,8 @@ std::vector<std::string> RunReplication::collect_faults() const {
     return faults;
   }
   std::vector<RecordKey> keys{record.key};
-  if (record.adopts_records != 0) {
-    std::ranges::copy(record.superseded_keys, std::back_inserter(keys));
-  }
+  std::ranges::copy_if(record.superseded_keys, std::back_inserter(keys),
+                       std::bind_front(&RunReplication::adopts_faults_of, this));
   for (const RecordKey& key : keys) {
     for (const ReplicatedRecord* other : consensus_.get_survey().list_records(key)) {
       unite_faults(faults, other->injected_faults);

@@ -97,6 +97,8 @@ class RunReplication final : public RecordListener {
   // Lists the workers' other runs as concurrent or superseded. Returns whether the record has
   // changed.
   bool relate_other_runs();
+  // Whether the run of `key` may be a lost one that this run replaces.
+  [[nodiscard]] bool adopts_faults_of(const RecordKey& key) const;
   // Those of the record, and unless it is sealed, of every copy and of each run that it replaces.
   [[nodiscard]] std::vector<std::string> collect_faults() const;
   // Returns whether the directory has changed.

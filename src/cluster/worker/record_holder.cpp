@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "net/channel/authentication.hpp"
 #include "net/channel/log.hpp"
 
 namespace spray::cluster {
@@ -29,11 +30,16 @@ void remove_oldest_ends(std::vector<RecordCopy>& copies) {
 }  // namespace
 
 RecordHolder::RecordHolder(const std::filesystem::path& state_directory, ImageService& images,
-                           std::uint64_t join_checksum)
+                           const std::vector<Address>& coordinator_addresses)
     : state_directory_(state_directory),
       store_(state_directory),
       images_(images),
-      join_checksum_(join_checksum) {
+      join_checksum_(compute_checksum(serialize_values(coordinator_addresses))) {
+  for (auto first = coordinator_addresses.begin(); first != coordinator_addresses.end(); ++first) {
+    for (auto end = coordinator_addresses.end(); end != first; --end) {
+      contained_checksums_.insert(compute_checksum(serialize_values(std::vector(first, end))));
+    }
+  }
   images_.post_disk_task([store = store_] { store.remove_expired_files(); });
 }
 
@@ -48,7 +54,7 @@ std::vector<RecordCopy> RecordHolder::offer_records() const {
     ReplicatedRecord& record = file.state.record;
     const std::uint64_t checksum = file.state.join_checksum;  // 0.4.0 stored none.
     RecordSource source = RecordSource::kDisk;
-    if (checksum != 0 && checksum != join_checksum_) {
+    if (checksum != 0 && !contained_checksums_.contains(checksum)) {
       source = file.is_locked ? RecordSource::kOtherRun : RecordSource::kOtherAddress;
     }
     if (record.version == RecordVersion{}) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "cluster/checkpoint/voter.hpp"
@@ -17,9 +18,10 @@ namespace spray::cluster {
 // thread.
 class RecordHolder {
  public:
-  // `join_checksum` is equal for the workers of one run.
+  // `coordinator_addresses` are those of --join. A list that contains an earlier one continues its
+  // runs.
   RecordHolder(const std::filesystem::path& state_directory, ImageService& images,
-               std::uint64_t join_checksum);
+               const std::vector<Address>& coordinator_addresses);
 
   // For a JoinRequest.
   [[nodiscard]] std::vector<RecordCopy> offer_records() const;
@@ -42,6 +44,7 @@ class RecordHolder {
   RecordStore store_;
   ImageService& images_;
   std::uint64_t join_checksum_;
+  std::set<std::uint64_t> contained_checksums_;  // Of each contiguous part of the addresses.
   std::map<RecordKey, ReplicatedRecord> received_records_;
   // For the disk thread, which outlives this object.
   std::shared_ptr<std::map<RecordKey, Voter>> voters_ =

@@ -56,8 +56,7 @@ class Worker {
                  count_socket_threads(options.thread_count)),
         images_(network_, choose_state_directory(options)),
         logs_(network_),
-        records_(choose_state_directory(options), images_,
-                 compute_checksum(serialize_values(options.coordinator_addresses))),
+        records_(choose_state_directory(options), images_, options.coordinator_addresses),
         notifier_(std::in_place, network_, options.coordinator_addresses) {
     description_.id = generate_id();
     description_.machine_id = get_machine_id();

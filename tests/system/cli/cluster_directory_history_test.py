@@ -6,16 +6,17 @@ import signal
 import cluster_run_selection_test
 from cli_testing import wait_until
 from cluster_takeover_test import FAULT
+from cluster_testing import ENDLESS_OPTIONS
 
 OUTPUT = "--output=machine0/out"
 TOKEN = "--token-file=token"
 
 
 class SlowDirectoryHistoryTest(cluster_run_selection_test.SelectionTestCase):
-    def start_run_without_workers(self) -> None:
+    def start_run_without_workers(self, *further_options: str) -> None:
         """Starts without --resume, and stops before the election."""
         options = OUTPUT, "--overwrite", f"--listen={self.address}", "--expect-workers=1"
-        coordinator = self.start_spray("run", "job.toml", *options)
+        coordinator = self.start_spray("run", "job.toml", *options, *further_options)
         coordinator.wait_for_log("listening at")
         coordinator.kill_process()
 
@@ -38,6 +39,19 @@ class SlowDirectoryHistoryTest(cluster_run_selection_test.SelectionTestCase):
 
         self.assert_fault_count(0, 1)
 
+    def test_such_a_start_takes_the_fault_of_a_later_run_from_a_late_worker(self) -> None:
+        self.start_run_without_workers(*ENDLESS_OPTIONS)
+        (self.directory / "machine0").rename(self.directory / "machine1")
+        self.kill_processes(self.start_faulty_run((0,), *ENDLESS_OPTIONS))
+        shutil.rmtree(self.directory / "machine0")
+        (self.directory / "machine1").rename(self.directory / "machine0")
+        coordinator, _ = self.start_run(0, (1,), *ENDLESS_OPTIONS)
+        self.run_spray("inject", self.address, TOKEN, "target=plane", "kind=down")
+
+        self.start_worker(0)
+
+        coordinator.wait_for_log("from time 0, with 2 injected faults")
+
     def test_a_backup_of_the_visible_files_gets_the_later_faults(self) -> None:
         self.kill_processes(self.start_faulty_run((0,)))
         source, backup = self.directory / "machine0", self.directory / "backup"
@@ -51,17 +65,30 @@ class SlowDirectoryHistoryTest(cluster_run_selection_test.SelectionTestCase):
         self.assert_fault_count(0, 2)
         self.assertNotIn("Unfinished", self.read_file("machine0/out/scenario.toml"))
 
-    def test_workers_of_one_machine_get_a_further_address_in_turn(self) -> None:
+    def test_workers_of_one_machine_get_another_address_in_turn(self) -> None:
         lost_coordinator, *workers = self.start_faulty_run((0, 0))
         self.destroy_machine(0, lost_coordinator)
         processes = [self.start_machine(1, 2)]
         for index, worker in enumerate(workers):
             worker.kill_process()
-            processes.append(self.start_joined_worker(0))
+            processes.append(self.start_worker(0, join=self.addresses[1]))
             if index == 0:
                 wait_until(lambda: "workers: 1" in self.run_spray("status", self.addresses[1], TOKEN))
 
         self.finish_run(processes)
+
+        self.assert_fault_count(1, 1)
+
+    def test_a_further_address_continues_the_run_of_a_waiting_neighbor(self) -> None:
+        lost_coordinator, *workers = self.start_faulty_run((0, 0, 1))
+        self.destroy_machine(0, lost_coordinator)
+        self.kill_processes(workers[1:])
+        processes = [self.start_machine(1, 3, "--worker-timeout=1s")]
+        processes += [self.start_joined_worker(index) for index in (0, 2)]
+        processes[0].wait_for_log("epoch 1 starts|waiting for a majority")
+        workers[0].kill_process()
+
+        self.finish_run([*processes, self.start_joined_worker(0)])
 
         self.assert_fault_count(1, 1)
 

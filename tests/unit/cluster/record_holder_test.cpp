@@ -22,7 +22,7 @@ TEST(RecordHolderTest, AnOfferOmitsTheOldestEndsThatExceedARequest) {
   ImageService images(network, directory.get_path());
 
   std::vector<std::uint64_t> run_ids;
-  for (const RecordCopy& copy : RecordHolder(directory.get_path(), images, 1).offer_records()) {
+  for (const RecordCopy& copy : RecordHolder(directory.get_path(), images, {}).offer_records()) {
     run_ids.push_back(copy.record.key.run_id);
   }
 
