@@ -31,10 +31,6 @@ inline Picoseconds get_packet_duration(const Scenario& scenario) {
                                                                     kHeaderSize);
 }
 
-inline bool is_local_connection(const Topology& topology, NicId source, NicId destination) {
-  return topology.get_location(source).leaf == topology.get_location(destination).leaf;
-}
-
 // The time that all links of a route but one, whose rate is `rate`, take to serialize the smallest
 // packet of a write of `size` payload bytes.
 Picoseconds compute_forwarding_delay(const Scenario& scenario, std::uint64_t size,

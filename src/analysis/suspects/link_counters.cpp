@@ -8,8 +8,7 @@ LinkCounters::LinkCounters(const Scenario& scenario, const ComponentIndex& compo
                            const Evidence& evidence)
     : scenario_(scenario),
       components_(components),
-      packet_counts_(components.get_id(components.get_site_count())),
-      marked_counts_(packet_counts_.size()) {
+      packet_counts_(components.get_id(components.get_site_count())) {
   const std::uint32_t plane_count = scenario.fabric.plane_count;
   for (const auto& [leaf, leaf_evidence] : evidence) {
     for (std::size_t index = 0; index < leaf_evidence.traffic.size(); ++index) {
@@ -18,7 +17,6 @@ LinkCounters::LinkCounters(const Scenario& scenario, const ComponentIndex& compo
       const auto add_traffic = [&](SiteId site, double share) {
         for (const ComponentId id : {components.get_id(site), components.get_id(site, plane)}) {
           packet_counts_[id] += share * static_cast<double>(traffic.packet_count);
-          marked_counts_[id] += static_cast<float>(traffic.marked_count);
         }
       };
       components.visit_containing_sites(components.get_link_site(leaf, index / plane_count),

@@ -15,7 +15,6 @@ class LinkCounters {
 
   // The data packets that were sent into the component, or that came out of it.
   [[nodiscard]] double get_packet_count(ComponentId id) const { return packet_counts_[id]; }
-  [[nodiscard]] double get_marked_count(ComponentId id) const { return marked_counts_[id]; }
 
  private:
   // No leaf counts the core links, so their traffic is estimated from the logs.
@@ -24,7 +23,6 @@ class LinkCounters {
   const Scenario& scenario_;
   const ComponentIndex& components_;
   std::vector<double> packet_counts_;
-  std::vector<float> marked_counts_;
 };
 
 }  // namespace spray::suspects

@@ -49,13 +49,6 @@ class UplinkBalancer {
     return spine_credits_.get_memory_size() + planes_.get_memory_size();
   }
 
-  void prefetch_tables() const {
-    if (!planes_.empty()) {
-      prefetch_elements(planes_);
-      prefetch_elements(spine_credits_);
-    }
-  }
-
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(mean_delay_, stripe_count_, used_planes_, spine_credits_, planes_);
@@ -82,7 +75,6 @@ class UplinkBalancer {
     return spine_credits_[label * profile.plane_count + plane];
   }
   void allocate_tables(NicContext& nic);
-  void update_turn_factor(const Profile& profile, const UplinkPacer& pacer, const Report& report);
 
   std::uint64_t stripe_count_ = 0;
   PlaneMask used_planes_ = 0;
