@@ -48,10 +48,10 @@ Counts are runs that miss the promise. Unless a row says otherwise, its seeds we
 
 | Case | Cause | Tried |
 | --- | --- | --- |
-| A short incast between pods with 125 us core links, beside a silently dead leaf: 3.1 to 3.7 times the fair share | A member that is lost while its siblings are trimmed counts as congestion. It is queried first, which takes a round trip, and its retransmission has no slot and can take the dead plane again: five round trips, where four pass | Retransmitting it at the loss timeout gave 3.10 for 3.65, and 0.98 of the time of 40 new incasts, at worst 1.2. Avoiding the plane of a queried member changed nothing. Neither was kept |
 | A pairwise exchange beside one failure: 14 of 24 random ones have a receiver below 85% in some window, against 15 | A receiver answers its rounds in order, so it idles for the whole lag of a late member. On typical hardware, healthy exchanges have such windows too | The [three](bugs/pairwise-timeout-beside-slow-member.md) [fixes](bugs/pairwise-new-connections-on-dead-leaf.md) [of](bugs/pairwise-slot-packets-on-dead-spine.md) the total goodput. Passing over a late round was [slower](pairwise-exchange.md) |
-| A broadcast beside a plane that fails silently before its chain has started: 2.2 times the ideal time | Each NIC finds the plane by its own first losses, and the next one waits for that | Nothing. A probe is slower than the first chunk, so a NIC would have to retire a port only because its sender omits it |
-| A dead core loses about 230 packets in every step | No scan covers the cores, and a core's entry expires between steps | Nothing. A scan by each NIC takes planes x spines x cores probes for each pod, so the cores need arbiters, and a directory like the links' |
+| P3 in all-to-alls between pods: 24 of 60 runs are not `held`, 19 of them also without the fault | Once the local writes have ended, the cores bind, so each receiver is owed its mean rate with no slack. Each of its 16 to 48 remote senders sends one stripe in 35 to 70 us, in no common order, and the judge's window has 12 stripes. A healthy receiver gets 0.75 to 1.25 of its mean in 40 us | Turns of a half, a quarter and an eighth of a stripe behind a limiting bucket: 21, 22 and 22 of 60, and steps 0.6 to 1.2% longer. Not kept |
+| P3 in all-to-alls on oversubscribed leaves: 7 of 40 runs, 4 of them also without the fault | A round of turns takes 36 us, and all NICs reach the peers of their own leaf together. Total goodput swings between 0.45 and 0.9 of the ports within a round, and one receiver's between 0.13 and 0.98 in 10 us | The same turns: 7, 9 and 9 of 40, and steps up to 0.7% longer. The golden-ratio order of ranks, which 1:1 leaves have: 11 of 80 for 13, and steps 0.5% shorter, but not confirmed on other seeds. Neither is kept |
+| With entropy labels, some senders stay on a gray fabric link for 200 to 320 us | A plane has about as many labels as spines. The half that a sender keeps after a loss often includes another label of that link, which loses a packet only every 500 us | Keeping a quarter, an eighth or a sixteenth: the last sender still leaves after 150 to 320 us on four seeds, and up to 400 packets are trimmed, where one was; a trim ends the freeze. Not kept |
 
 Of 60 new rings and all-to-alls on 64 or 128 NICs of the default fabric, each beside one failure and with a control, 12 are not `held`, against 13 in 0.4.0. No write fails.
 Of nine that were examined, six have a window. The other three are equal all-to-alls, whose receiver with a dead link falls below 85% in its last 50 us.

@@ -35,6 +35,10 @@ void Endpoint::reserve_connections(std::uint32_t send_count, std::uint32_t recei
 std::uint32_t Endpoint::post_write(const WriteRequest& request, Picoseconds now) {
   SPRAY_CHECK(request.size <= kMaxWriteSize &&
               request.remote_offset + request.size >= request.size);
+  if (const Profile& profile = *nic_.profile;
+      health_.is_step_start(profile, now) && profile.is_fabric() && profile.balances_planes()) {
+    health_.record_omitted_ports(nic_, receiver_.find_omitted_planes(profile, now), now);
+  }
   const std::uint32_t incarnation = sender_.post_write(nic_, health_, request, now);
   health_.record_post(*nic_.profile, now);
   if (request.exchange_round != 0 && nic_.profile->orders_exchanges()) {

@@ -1,6 +1,16 @@
 #include "transport/sender.hpp"
 
 namespace spray::transport {
+namespace {
+
+// Whether the other cores of a spine can carry all that its pod can send to it.
+bool has_spare_core(const Profile& profile) {
+  const FabricConfig& fabric = profile.topology->get_config();
+  return fabric.get_core_capacity() * (fabric.core_count - 1) >=
+         fabric.core_count * profile.topology->get_pod_leaf_count() * fabric.get_uplink_capacity();
+}
+
+}  // namespace
 
 // For a peer in another pod. If the result is true, run_core_timers schedules it again.
 bool Sender::must_wait_for_cores(NicContext& nic, std::uint32_t connection_index,
@@ -81,7 +91,8 @@ Route Sender::select_core_route(NicContext& nic, const PathHealth& health,
   }
   // Where the core links are full, another core would take the stripe's load in all planes. Idling
   // is safe only if some packet goes now, or through that core.
-  if (has_other_core ? request.spines != nullptr && (is_paced || request.is_congested)
+  if (has_other_core ? request.spines != nullptr &&
+                           (is_paced || request.is_congested || !has_spare_core(profile))
                      : retired_planes != route.planes) {
     try_core(position);
     route.planes ^= retired_planes;

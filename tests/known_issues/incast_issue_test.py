@@ -7,24 +7,16 @@ from incast_testing import IncastTestCase
 
 class SlowKnownIssueIncastTest(IncastTestCase):
     @unittest.expectedFailure
-    def test_a_few_packets_a_sender_without_trimming(self) -> None:
-        self.assert_promise_holds(
-            """seed = 3
-fabric = { hosts = 128, trimming = false }
-transport = { path_label = "entropy" }
-job = { steps = 3 }
-traffic = [{ pattern = "incast", size = 9000, jitter = "50us" }]
-"""
-        )
-
-    @unittest.expectedFailure
-    def test_short_writes_between_distant_pods_beside_a_dead_leaf(self) -> None:
-        # Seven ports take 195 us, and the round trip 511 us.
+    def test_port_that_fails_between_a_trim_and_its_retransmission(self) -> None:
         self.assert_within_limits(
-            """fabric = { hosts = 72, pods = 4, cores = 4, core_link_delay = "125us" }
-traffic = [{ pattern = "incast", size = "32KiB", receiver = 77 }]
-fault = [{ target = "leaf", plane = 0, leaf = 2, kind = "down", at = "20us", silent = true }]
+            """seed = 21
+fabric = { hosts = 66 }
+traffic = [
+  { pattern = "incast", size = 2300, receiver = 7, jitter = "100us", hosts = "0-64" },
+  { pattern = "incast", size = 5757413, receiver = 7, senders = 2, hosts = "0,65" },
+]
+fault = [{ target = "nic-link", nic = 7, kind = "down", at = "23us", silent = true }]
 """,
-            fair_share_us=[706],
-            max_stall_us=[4 * 511],
+            fair_share_us=[9.3],
+            judged_block=0,
         )

@@ -22,17 +22,22 @@ class IncastTestCase(CliTestCase):
         self.assertEqual(self.read_summary("last")["promises"][3]["verdict"], "held")
 
     def assert_within_limits(
-        self, scenario: str, fair_share_us: Sequence[float], max_stall_us: Sequence[float] = ()
+        self,
+        scenario: str,
+        fair_share_us: Sequence[float],
+        max_stall_us: Sequence[float] = (),
+        judged_block: int | None = None,
     ) -> None:
         """For an incast to which the verdict does not apply. Each sequence has a value for each
         step. `fair_share_us` is the p99 at equal shares of the surviving bottleneck, plus a round
-        trip and what outages add. `max_stall_us` defaults to 1 ms."""
+        trip and what outages add. `max_stall_us` defaults to 1 ms, and `judged_block` to every incast."""
         self.run_incast(scenario)
         blocks = self.read_summary("last")["traffic"]
         rows: defaultdict[tuple[int, int], list[dict[str, str]]] = defaultdict(list)
         for row in self.read_rows("last/writes.csv"):
-            if blocks[int(row["traffic"])]["pattern"] == "incast":
-                rows[int(row["step"]), int(row["traffic"])].append(row)
+            block = int(row["traffic"])
+            if blocks[block]["pattern"] == "incast" and judged_block in (None, block):
+                rows[int(row["step"]), block].append(row)
         self.assertEqual({step for step, _ in rows}, set(range(len(fair_share_us))))
         for (step, block), writes in rows.items():
             times_ns = sorted(int(row["completed_ns"]) - int(row["posted_ns"]) for row in writes)

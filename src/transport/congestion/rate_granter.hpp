@@ -53,6 +53,7 @@ class RateGranter {
   void limit_reservation(const Profile& profile, Entry& entry, std::uint32_t packet_count);
   void remove_sender(Entry& entry);
   [[nodiscard]] std::uint32_t get_sender_count() const { return shares_.get_count(); }
+  [[nodiscard]] Picoseconds get_last_arrival_time() const { return last_arrival_time_; }
   // Whether a sender's share is less than a stripe in a round trip.
   [[nodiscard]] bool has_many_senders(const Profile& profile) const {
     return static_cast<float>(get_sender_count() * profile.stripe_size) >=

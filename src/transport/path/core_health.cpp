@@ -60,11 +60,25 @@ CoreHealth::Cause CoreHealth::record_loss(const Profile& profile, const Route& r
     return Cause::kCore;
   }
   const Cause cause = suspect != nullptr ? Cause::kSpine : Cause::kUnknown;
-  entries_.insert(entry, {.key = key, .expiry_time = now + compute_core_hold_time(profile, 0)});
+  insert_entry({.key = key, .expiry_time = now + compute_core_hold_time(profile, 0)});
+  return cause;
+}
+
+void CoreHealth::retire_core(const Profile& profile, const Route& route, std::uint32_t plane,
+                             Picoseconds duration, Picoseconds now) {
+  const std::uint64_t key = make_core_key(route, plane);
+  std::erase_if(entries_,
+                [&](const Entry& entry) { return entry.expiry_time <= now || entry.key == key; });
+  const Picoseconds end_time = now + std::max(duration, compute_core_hold_time(profile, 0));
+  // With a `hold_count` of 2, neither a dead port nor a late packet cancels it.
+  insert_entry({.key = key, .hold_end_time = end_time, .expiry_time = end_time, .hold_count = 2});
+}
+
+void CoreHealth::insert_entry(const Entry& entry) {
+  entries_.insert(std::ranges::lower_bound(entries_, entry.key, {}, &Entry::key), entry);
   if (entries_.size() > kMaxEntryCount) {
     entries_.erase(std::ranges::min_element(entries_, {}, &Entry::expiry_time));
   }
-  return cause;
 }
 
 void CoreHealth::forget_losses(std::uint32_t plane) {

@@ -5,8 +5,8 @@
 namespace spray::transport {
 
 // Tells the losses on one core from those of the links that all cores of a spine share, and retires
-// that core for a hold time. It sends no probe: a core is so small a part of the capacity that data
-// can test it again when that time ends.
+// that core for a hold time. A core is so small a part of the capacity that data can test it
+// again when that time ends, unless a CoreScan has done so.
 class CoreHealth {
  public:
   // The two links of a core to the NIC's pod and to `pod`.
@@ -24,6 +24,10 @@ class CoreHealth {
   // A packet that was sent at `send_time` has been lost on `route` in `plane`.
   [[nodiscard]] Cause record_loss(const Profile& profile, const Route& route, std::uint32_t plane,
                                   Picoseconds send_time, Picoseconds now);
+  // A scan has found the core dead. It is retired for `duration`, but at least for a first hold
+  // time.
+  void retire_core(const Profile& profile, const Route& route, std::uint32_t plane,
+                   Picoseconds duration, Picoseconds now);
   // A port explains the losses in `plane`.
   void forget_losses(std::uint32_t plane);
   // The packet of a record_loss was delivered.
@@ -52,6 +56,8 @@ class CoreHealth {
 
   // Those whose keys differ from `key` only in the lowest `width` bits.
   [[nodiscard]] std::span<const Entry> find_entries(std::uint64_t key, int width) const;
+
+  void insert_entry(const Entry& entry);
 
   FlatArray<Entry> entries_;  // Sorted by key.
 };

@@ -51,4 +51,70 @@ std::uint32_t PathHealth::select_link_label(NicContext& nic, Component link,
   return link.get_spine();
 }
 
+// The arbiter of a leaf's link to a spine also probes that spine's cores, towards each other pod.
+void PathHealth::scan_cores(NicContext& nic, Picoseconds now) {
+  constexpr std::size_t kMaxProbeCount = 1024;  // No further pod begins beyond it.
+  const Profile& profile = *nic.profile;
+  const std::uint32_t core_count = profile.label_format.get_core_count();
+  if (core_count == 0 || !profile.paths.retires_links || core_scan_.get_probe_count() != 0) {
+    return;
+  }
+  const Topology& topology = *profile.topology;
+  const std::uint32_t own_pod = topology.get_pod(nic.location.leaf);
+  const std::uint32_t pod_count = topology.get_config().pod_count;
+  const auto add_spine = [&](std::uint32_t pod, std::uint32_t plane, std::uint32_t spine) {
+    const std::uint32_t leaf_count = topology.get_pod_leaf_count();
+    const std::span<const NicId> nics =
+        topology.get_leaf_nics(pod * leaf_count + nic.draw_below(leaf_count));
+    const std::size_t first_index = nic.draw_below(static_cast<std::uint32_t>(nics.size()));
+    for (std::size_t offset = 0; offset < nics.size(); ++offset) {
+      const NicId target = nics[(first_index + offset) % nics.size()];
+      if ((profile.get_location(target).plane_mask >> plane & 1) != 0) {
+        for (std::uint32_t core = 0; core < core_count; ++core) {
+          if ((drains_.find_cores(own_pod, pod, spine, core) >> plane & 1) == 0) {
+            core_scan_.add_probe({{pod, spine, core + 1}, plane, target}, now);
+          }
+        }
+        return;
+      }
+    }
+  };
+  for (std::uint32_t offset = 1;
+       offset < pod_count && core_scan_.get_probe_count() < kMaxProbeCount; ++offset) {
+    visit_planes(get_usable_planes(nic), [&](std::uint32_t plane) {
+      LinkArbiter::visit_spines(nic, plane, [&](std::uint32_t spine) {
+        add_spine((own_pod + offset) % pod_count, plane, spine);
+      });
+    });
+  }
+  next_core_scan_packet_count_ =
+      nic.counters.data_packets + kPacketsPerScanProbe * core_scan_.get_probe_count();
+}
+
+void PathHealth::run_core_scan(NicContext& nic, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const Picoseconds reply_timeout =
+      2 * get_min_rtt(profile) +
+      static_cast<std::int64_t>(core_scan_.get_probe_count()) * profile.header_time;
+  for (const CoreScan::Probe& probe : core_scan_.run_round(nic, reply_timeout, now)) {
+    const LinkFields notice = {
+        probe.plane, profile.label_format.make_label(probe.route.spine, probe.route.core_code),
+        nic.id, profile.get_location(probe.target).leaf};
+    handle_core_notice(nic, notice, now);
+    visit_neighbors(nic, probe.plane, [&](NicId neighbor) {
+      send_link_packet(nic, PacketKind::kLinkNotice, neighbor, notice, HeaderFlags::kIsLinkRetired);
+    });
+  }
+}
+
+// No notice reports a repair: the core is retired until the next scan, which has to renew that.
+void PathHealth::handle_core_notice(NicContext& nic, const LinkFields& notice, Picoseconds now) {
+  const Profile& profile = *nic.profile;
+  const RouteLabelFormat& format = profile.label_format;
+  cores_.retire_core(profile,
+                     {profile.topology->get_pod(notice.far_leaf), format.get_spine(notice.spine),
+                      format.get_core_code(notice.spine)},
+                     notice.plane, steps_.get_period(), now);
+}
+
 }  // namespace spray::transport

@@ -12,8 +12,6 @@ using Evidence = ComponentHealth::Evidence;
 constexpr std::int64_t kQueryRttCount = 16;
 // A scan's timers run for this many round trips.
 constexpr std::int64_t kScanRttCount = 16;
-// A NIC sends this many data packets for each probe of a scan.
-constexpr std::uint64_t kPacketsPerScanProbe = 32;
 // A link is down if its probes to this many leaves are lost.
 constexpr std::uint32_t kTargetLeafCount = 4;
 
@@ -146,12 +144,9 @@ void PathHealth::publish_links(NicContext& nic) {
       continue;
     }
     set_local_link(nic, *link, table_.get_health(*link).is_retired());
-    for (const NicId neighbor : nic.profile->topology->get_leaf_nics(nic.location.leaf)) {
-      if (neighbor != nic.id &&
-          (nic.profile->get_location(neighbor).plane_mask & link->get_plane_bit()) != 0) {
-        send_notice(nic, neighbor, *link, /*is_ordered=*/true);
-      }
-    }
+    visit_neighbors(nic, link->get_plane(), [&](NicId neighbor) {
+      send_notice(nic, neighbor, *link, /*is_ordered=*/true);
+    });
   }
 }
 
@@ -165,6 +160,12 @@ bool PathHealth::set_local_link(const NicContext& nic, Component link, bool is_r
 void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header, Picoseconds now) {
   const Profile& profile = *nic.profile;
   const bool is_list = (header.flags & HeaderFlags::kIsLinkList) != 0;
+  if (header.kind == PacketKind::kLinkNotice && !is_list && profile.paths.retires_links &&
+      profile.label_format.get_core_count() != 0 &&
+      profile.label_format.get_core_code(header.link.spine) != 0) {
+    handle_core_notice(nic, header.link, now);
+    return;
+  }
   if (!profile.paths.retires_links || (!is_list && (header.link.plane >= profile.plane_count ||
                                                     header.link.spine >= profile.label_count))) {
     ++nic.counters.rejected_packets;
@@ -174,6 +175,7 @@ void PathHealth::handle_link_packet(NicContext& nic, const PacketHeader& header,
     // A NIC that posts has scans of its own.
     if (scan_time_ == kNever && now >= scan_end_time_ + profile.hold_down_time / 2) {
       scan_links(nic, now);
+      scan_cores(nic, now);
     }
   } else if (!is_list) {
     const Component link =

@@ -99,6 +99,12 @@ void PathHealth::run_deadlines(NicContext& nic, Picoseconds now) {
     if (nic.counters.data_packets >= next_scan_packet_count_) {
       scan_links(nic, now);
     }
+    if (nic.counters.data_packets >= next_core_scan_packet_count_) {
+      scan_cores(nic, now);
+    }
+  }
+  if (core_scan_.get_due_time() <= now) {
+    run_core_scan(nic, now);
   }
   if (wake_time_ <= now) {
     update_drains(nic, now);

@@ -7,12 +7,23 @@
 
 namespace spray::transport {
 
-PlaneMask PortWeights::finish_sample(const Profile& profile, Shape shape,
-                                     std::uint32_t sender_count) {
+PlaneMask PortWeights::find_empty_planes(std::uint32_t plane_count) const {
   PlaneMask planes = 0;
-  for (std::uint32_t plane = 0; plane < shape.plane_count; ++plane) {
+  for (std::uint32_t plane = 0; plane < plane_count; ++plane) {
     planes |= PlaneMask{packet_counts_[plane] == 0} << plane;
   }
+  return planes;
+}
+
+// One sender takes the planes in rotation, so one round of them shows which it omits.
+PlaneMask PortWeights::find_silent_planes(const Profile& profile) const {
+  return find_empty_planes(profile.plane_count) &
+         (packet_count_ >= profile.port_count ? ~PlaneMask{0} : silent_planes_);
+}
+
+PlaneMask PortWeights::finish_sample(const Profile& profile, Shape shape,
+                                     std::uint32_t sender_count) {
+  const PlaneMask planes = find_empty_planes(shape.plane_count);
   update_weights(profile, shape, sender_count);
   return planes & ~std::exchange(silent_planes_, planes);
 }

@@ -44,6 +44,9 @@ class PortWeights {
                                               : 0;
   }
 
+  // Those without a packet in the current sample or, while that is short, in the previous one.
+  [[nodiscard]] PlaneMask find_silent_planes(const Profile& profile) const;
+
   // The subset of `planes` that the next ACK advertises as retired; never all of them.
   [[nodiscard]] PlaneMask take_skipped_planes(PlaneMask planes) {
     const PlaneMask skipped_planes =
@@ -68,6 +71,7 @@ class PortWeights {
       planes >>= 8;
     } while (planes != 0);
   }
+  [[nodiscard]] PlaneMask find_empty_planes(std::uint32_t plane_count) const;
   [[gnu::noinline]] PlaneMask finish_sample(const Profile& profile, Shape shape,
                                             std::uint32_t sender_count);
   void update_weights(const Profile& profile, Shape shape, std::uint32_t sender_count);

@@ -25,6 +25,12 @@ class StepPredictor {
     return now + period - std::min(kLeadRttCount * profile.round_trip + error_, period / 2);
   }
 
+  [[nodiscard]] bool is_step_start(const Profile& profile, Picoseconds now) const {
+    return last_post_time_ == kNever || now - last_post_time_ >= profile.hold_down_time;
+  }
+  // 0 before the second step.
+  [[nodiscard]] Picoseconds get_period() const { return period_; }
+
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(last_post_time_, step_time_, period_, error_);

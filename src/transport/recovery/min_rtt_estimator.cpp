@@ -51,8 +51,9 @@ void MinRttEstimator::start_measurement(NicContext& nic, PeerRtt& peer, const Sa
   }
   probe_time_ = now;
   probed_peer_ = sample.peer;
+  sample_rtt_ = CompactNumber::encode(sample.rtt);
   const PlaneMask planes = nic.ports.take_in_rotation(sample.planes, kMaxStripeSize);
-  awaited_reply_count_ = (count_bits(planes) + 1) / 2;
+  awaited_reply_count_ = static_cast<std::uint16_t>((count_bits(planes) + 1) / 2);
   nic.queue_probe(sample.peer, planes, nic.draw_label(), now);
 }
 
@@ -62,7 +63,9 @@ void MinRttEstimator::handle_probe_reply(const NicContext& nic, PeerRtt& peer, D
       awaited_reply_count_ == 0) {
     return;
   }
-  if (--awaited_reply_count_ != 0) {
+  // A probe passes the queues, so one that is much slower than the data has had a slower route.
+  if (--awaited_reply_count_ != 0 ||
+      convert_to_float(now - probe_time_) > 2 * sample_rtt_.decode()) {
     return;
   }
   const Profile& profile = *nic.profile;

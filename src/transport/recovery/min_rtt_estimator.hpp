@@ -52,7 +52,8 @@ class MinRttEstimator {
   std::uint32_t probe_interval_ = 0;  // In samples; 0 until the first.
   Picoseconds probe_time_{0};
   NicId probed_peer_ = 0;
-  std::uint32_t awaited_reply_count_ = 0;  // Up to the median reply.
+  std::uint16_t awaited_reply_count_ = 0;  // Up to the median reply.
+  CompactNumber sample_rtt_{};             // That started the measurement.
 };
 
 }  // namespace spray::transport

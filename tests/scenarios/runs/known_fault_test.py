@@ -35,6 +35,35 @@ fault = [{ target = "fabric-link", count = 40, kind = "down", at = "750ms" }]
 """)
 
 
+class CoreScanTest(LosslessTestCase):
+    def test_failure_of_a_core_between_two_steps_loses_no_data(self) -> None:
+        self.assert_no_data_is_lost("""
+fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, pods = 2, cores = 2 }
+job = { steps = 4 }
+traffic = [{ pattern = "ring", size = "4MB", group_size = 2, placement = "strided" }]
+fault = [{ target = "core", plane = 0, spine = 3, core = 0, kind = "down", at = "750ms" }]
+""")
+
+    def test_silent_core_links_of_several_pods(self) -> None:
+        self.assert_no_data_is_lost("""
+fabric = { hosts = 24, nics_per_host = 1, nics_per_leaf = 4, pods = 3, cores = 4 }
+job = { steps = 5 }
+traffic = [{ pattern = "all-to-all", size = "500kB" }]
+fault = [{ target = "core-link", count = 3, kind = "down", at = "750ms", silent = true }]
+""")
+
+    def test_repaired_cores_are_used_in_the_next_step(self) -> None:
+        self.assert_no_data_is_lost("""
+fabric = { hosts = 16, nics_per_host = 1, nics_per_leaf = 4, pods = 2, cores = 2 }
+job = { steps = 5 }
+traffic = [{ pattern = "ring", size = "16MB", group_size = 2, placement = "strided" }]
+fault = [{ target = "core", core = 0, count = "all", kind = "down", at = "750ms", duration = "300ms" }]
+""")
+        times = [step["slowest_ns"] for step in self.read_summary("last")["steps"]]
+        self.assertGreater(times[3], 1.5 * times[2])
+        self.assertLess(times[4], 1.05 * times[2])
+
+
 class RetiredPlaneTest(CliTestCase):
     def test_paced_retransmission_does_not_wait_for_a_plane_that_it_avoids(self) -> None:
         self.write_file("job.toml", """

@@ -1,0 +1,39 @@
+# Route checks: probes beside a short write
+
+## Problem
+
+`survey_incast.py` draws 512-to-1 incasts beside other traffic. Every miss of P4 in its first 200 seeds had short writes beside a dead port of the receiver: 16 runs.
+An eighth of the senders put their only packet on the dead plane, and the limit is about three round trips. The loss timers allow for a full queue, so the first retransmission left after 2.0 to 2.3 round trips
+from an idle NIC, and after 5 from a busy one or beside a trimmed sibling. It could then wait in the long writes' queue, or take the dead plane again. The second step was no better: one packet teaches a sender nothing.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| An earlier timer | Not built. No fixed age separates a lost packet from one in the queue of an incast without jitter, and a new connection has no round-trip sample |
+| A copy of each short write on a second plane | Not built. It doubles an incast of 4 KiB writes |
+| **Probes on the write's routes, and on one other** | They pass the data queues, and the other plane's reply is the clock |
+
+Misses in the hardest family (up to 40 kB, a dead port, other traffic), on the seeds that were used for tuning, each row with those above it:
+
+| Step | Misses |
+| --- | ---: |
+| None | 37 of 100 |
+| Probes; an expedited retransmission a quarter of a round trip after the other replies | 4 of 100 |
+| Retransmissions prefer the planes that have answered; an ACK on two planes; the timers of an idle NIC | 6 of 200 |
+| A second plane by a hash; a plane that has lost a packet is not preferred; an earlier, expedited deferred row | 3 of 200 |
+| Half a round trip | 3 of 200 |
+
+## What failed
+
+- **The next plane as the second one.** All retransmissions for one dead plane then took one port, and waited 17 us in its second class.
+- **A quarter of a round trip.** With typical hardware, 14% of healthy lone packets were sent twice. With half, about 1% are.
+- **Preferring the answered planes without end.** If all routes of that plane were retired, the path policy waited for another, and the NIC never sent again. The oracle's congested scenario found it.
+- **Expediting every short retransmission without trimming.** The second class has no ECN marks, so its drops looked like a fault's: suspects.csv named six components in a healthy incast.
+- **Expediting every checked retransmission without trimming.** Pure incasts took 1.07 times as long, at worst 1.6: the second class holds less than the data class, which stayed empty. With half of them, and no preferred plane, 0.995.
+  With none, first writes before large ones stay at 4.2 times their fair share.
+
+## Still open
+
+A port that fails after the probes have passed. A write that is trimmed first, and whose retransmission meets that failure, needs two round trips and a loss timer: 4.0 times the fair share.
+Entropy labels can also put a lone packet behind a 25 us queue of other traffic on one spine, which its probes pass.
