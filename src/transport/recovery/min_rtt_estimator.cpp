@@ -65,7 +65,7 @@ void MinRttEstimator::handle_probe_reply(const NicContext& nic, PeerRtt& peer, D
   }
   // A probe passes the queues, so one that is much slower than the data has had a slower route.
   if (--awaited_reply_count_ != 0 ||
-      convert_to_float(now - probe_time_) > 2 * sample_rtt_.decode()) {
+      static_cast<float>((now - probe_time_).count()) > 2 * sample_rtt_.decode()) {
     return;
   }
   const Profile& profile = *nic.profile;
