@@ -130,6 +130,7 @@ struct PlaneLog {
   }
 
   std::vector<SignalMask> absent_signals;  // By stripe. See LoggedStripe::unaffected.
+  std::vector<std::uint32_t> delays_ns;    // By stripe, or empty. See LoggedStripe::delay_ns.
   std::vector<Event> events;
   BySignal<double> excused_counts{};
 };
@@ -179,6 +180,7 @@ class PacketClassifier {
     compute_queue_bounds(scenario_, periods_, get_tolerance(), packets_);
     events_ = {};
     log_.absent_signals.resize(departures_.size());
+    log_.delays_ns.resize(periods_.data > 1 ? 0 : departures_.size());
     for (std::size_t position = 0; position < count; ++position) {
       classify_packet(indexes_[position], plane, packets_[position]);
     }
@@ -350,6 +352,10 @@ class PacketClassifier {
       }
       return;
     }
+    if (!log_.delays_ns.empty()) {
+      log_.delays_ns[index] = static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+          (arrival.time - stripe.time) / std::chrono::nanoseconds{1}, 0, UINT32_MAX));
+    }
     if (is_corrupt) {
       add_event(Signal::kLost, arrival.time);
     } else {
@@ -420,8 +426,11 @@ std::vector<LoggedStripe> merge_stripes(std::span<const Departure> departures,
   std::vector<LoggedStripe> stripes;
   stripes.reserve(departures.size());
   for (std::size_t index = 0; index < departures.size(); ++index) {
-    LoggedStripe stripe{get_route(departures[index]), departures[index].time};
+    LoggedStripe stripe{.route = get_route(departures[index]), .time = departures[index].time};
     visit_planes(departures[index].planes, [&](std::uint32_t plane) {
+      if (!plane_logs[plane].delays_ns.empty()) {
+        stripe.delay_ns = std::max(stripe.delay_ns, plane_logs[plane].delays_ns[index]);
+      }
       const PlaneMask signals = plane_logs[plane].absent_signals[index];
       for (std::size_t signal = 0; signal < kSignalCount; ++signal) {
         stripe.unaffected.at(signal) |= (signals & 1U << signal) != 0 ? PlaneMask{1} << plane : 0;

@@ -88,8 +88,6 @@ ModelSearch::ModelSearch(const ObservationTable& table, std::uint32_t thread_cou
 }
 
 bool ModelSearch::update_costs() {
-  // The costs without a discount are those of a run with up to this many faults of a kind.
-  constexpr double kUsualFaultCount = 8.0;
   constexpr double kMinChange = 1.0;
   const ComponentIndex& components = table_.get_components();
   Likelihood::Discounts discounts{};
@@ -314,18 +312,23 @@ void ModelSearch::split_spines() {
 void ModelSearch::assign_stopped_hosts() {
   const auto keys = std::views::keys(model_);
   Model removed;
+  std::set<ComponentId> silent;
   std::vector<Hypothesis> hypotheses;
   for (const ComponentId component : std::vector(keys.begin(), keys.end())) {
-    if (stopped_hosts_.covers_events(list_events(model_.at(component)))) {
+    const std::vector<EventId> own_events = list_events(model_.at(component));
+    const std::vector hosts = stopped_hosts_.list_silent_hosts(component, own_events);
+    silent.insert(hosts.begin(), hosts.end());
+    if (!hosts.empty() || stopped_hosts_.covers_events(own_events)) {
       remove_component(component, removed);
       std::ranges::copy(removed[component], std::back_inserter(hypotheses));
     }
   }
   const std::vector<EventId> events = list_events(hypotheses);
-  add_model(
-      get_explainer()
-          .explain_events(events, {[&](ComponentId id) { return stopped_hosts_.contains(id); }})
-          .model);
+  add_model(get_explainer()
+                .explain_events(events, {[&](ComponentId id) {
+                                  return stopped_hosts_.contains(id) || silent.contains(id);
+                                }})
+                .model);
   add_model(get_explainer().explain_events(events, {}).model);
 }
 

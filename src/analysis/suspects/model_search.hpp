@@ -14,6 +14,8 @@ namespace spray::suspects {
 inline constexpr double kConfirmationMargin = 4.0;
 // Components cover a set of events if this share is on their routes.
 inline constexpr double kMinCoveredShare = 0.9;
+// A component's cost without a discount is that in a run with up to this many outages of its kind.
+inline constexpr double kUsualFaultCount = 8.0;
 
 // Searches for the model with the highest score, which is its log likelihood less a cost for each
 // component and interval.
@@ -26,6 +28,10 @@ class ModelSearch {
   [[nodiscard]] const StoppedHosts& get_stopped_hosts() const { return stopped_hosts_; }
   [[nodiscard]] double compute_cost(ComponentId component) const {
     return likelihood_.compute_component_cost(component);
+  }
+  // What update_costs has subtracted from that.
+  [[nodiscard]] double get_discount(ComponentId component) const {
+    return likelihood_.get_discounts().at(table_.get_components().get_kind(component));
   }
   // Has the hypotheses of the model.
   [[nodiscard]] Likelihood& get_likelihood() { return likelihood_; }

@@ -58,6 +58,7 @@ struct Event {
 // A stripe in the joined logs.
 struct LoggedStripe {
   Route route{};
+  std::uint32_t delay_ns = 0;  // Until its last member arrived. 0 if the logs are a sample.
   Picoseconds time{0};
   // The planes of the members that show the absence of each signal. A member that congestion can
   // have delayed or dropped shows neither its presence nor its absence.

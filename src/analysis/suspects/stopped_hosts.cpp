@@ -22,7 +22,8 @@ struct Loss {
 struct HostTimes {
   std::vector<Loss> losses;             // Of packets to it.
   std::vector<Picoseconds> activities;  // Its departures, and those of the packets that reached it.
-  std::vector<Picoseconds> arrival_times;  // Of the latter, in an empty fabric.
+  // The same at its ports, each with whether it is an arrival.
+  std::vector<std::pair<Picoseconds, bool>> port_activities;
 };
 
 // The time between two activities of a host, in which packets to it were lost.
@@ -69,17 +70,31 @@ bool is_stop(const Topology& topology, const Silence& silence) {
 }
 
 // A host stops sending and receiving at once. Behind a failed switch, it sends for another round
-// trip while the packets to it are lost.
-bool is_abrupt(const FabricConfig& fabric, const HostTimes& times, const Interval& silence,
-               Picoseconds flight_time) {
+// trip while the packets to it are lost. Returns the long silences that begin like a stop.
+std::vector<Interval> list_abrupt_silences(const FabricConfig& fabric, const HostTimes& times,
+                                           Picoseconds flight_time) {
   const Picoseconds round_trip = fabric.get_unloaded_round_trip(Distance::kPod);
-  const auto next = std::ranges::upper_bound(times.arrival_times, silence.begin + flight_time);
-  const Picoseconds arrival_time = next == times.arrival_times.begin() ? Picoseconds{0} : next[-1];
-  const auto loss =
-      std::ranges::lower_bound(times.losses, arrival_time - flight_time, {}, &Loss::time);
-  return silence.end >= silence.begin + kMinStopRoundTripCount * round_trip &&
-         (loss == times.losses.end() ||
-          silence.begin <= std::max(arrival_time, loss->arrival_time) + round_trip / 4);
+  std::vector<Interval> silences;
+  Picoseconds begin{0};
+  Picoseconds arrival_time{0};
+  const auto end_silence = [&](Picoseconds end) {
+    if (end < begin + kMinStopRoundTripCount * round_trip) {
+      return;
+    }
+    const auto loss =
+        std::ranges::lower_bound(times.losses, arrival_time - flight_time, {}, &Loss::time);
+    if (loss != times.losses.end() &&
+        begin <= std::max(arrival_time, loss->arrival_time) + round_trip / 2) {
+      silences.push_back({begin, end, 0});
+    }
+  };
+  for (const auto& [time, is_arrival] : times.port_activities) {
+    end_silence(time);
+    begin = time;
+    arrival_time = is_arrival ? time : arrival_time;
+  }
+  end_silence(kNever);
+  return silences;
 }
 
 Picoseconds compute_transit_time(const Topology& topology, const Route& route) {
@@ -110,25 +125,26 @@ StoppedHosts::StoppedHosts(const ObservationTable& table) : table_(table) {
   for (const LoggedStripe& stripe : table.get_stripes()) {
     if (HostTimes& times = hosts[stripe.route.source / fabric.nics_per_host]; has_losses(times)) {
       times.activities.push_back(stripe.time);
+      times.port_activities.emplace_back(stripe.time, false);
     }
     if (HostTimes& times = hosts[stripe.route.destination / fabric.nics_per_host];
         has_losses(times) && stripe.unaffected[Signal::kLost] != 0) {
       times.activities.push_back(stripe.time);
-      times.arrival_times.push_back(stripe.time + compute_transit_time(topology, stripe.route));
+      times.port_activities.emplace_back(stripe.time + std::chrono::nanoseconds{stripe.delay_ns},
+                                         true);
     }
   }
   std::vector<Silence> silences;
   for (std::uint32_t host = 0; host < hosts.size(); ++host) {
-    if (has_losses(hosts[host])) {
-      std::ranges::sort(hosts[host].arrival_times);
-      add_silences(host, hosts[host], table.get_flight_time(), silences);
+    if (!has_losses(hosts[host])) {
+      continue;
     }
-  }
-  // The gaps in a sampled log are no silences.
-  for (const Silence& silence : silences) {
-    if (!table.is_sampled() &&
-        is_abrupt(fabric, hosts[silence.host], silence.interval, table.get_flight_time())) {
-      abrupt_silences_[get_host(silence.host * fabric.nics_per_host)].push_back(silence.interval);
+    add_silences(host, hosts[host], table.get_flight_time(), silences);
+    // The gaps in a sampled log are no silences.
+    if (!table.is_sampled()) {
+      std::ranges::sort(hosts[host].port_activities);
+      abrupt_silences_[get_host(host * fabric.nics_per_host)] =
+          list_abrupt_silences(fabric, hosts[host], table.get_flight_time());
     }
   }
   // A host whose senders have stopped too has only the losses of its first flight time. It counts
@@ -189,14 +205,13 @@ std::vector<ComponentId> StoppedHosts::list_silent_hosts(ComponentId component,
   }
   std::vector<ComponentId> hosts;
   for (const auto& [host, count] : counts) {
-    if (host == component || components.contains(host, component) ||
-        count >= kMinCoveredShare * total_count) {
+    if (host == component || components.contains(host, component)) {
       return {};
     }
     hosts.push_back(host);
   }
   std::ranges::stable_sort(hosts, std::greater{}, [&](ComponentId id) { return counts.at(id); });
-  return total_count >= kMinCoveredShare * static_cast<double>(events.size())
+  return hosts.size() > 1 && total_count >= kMinCoveredShare * static_cast<double>(events.size())
              ? hosts
              : std::vector<ComponentId>();
 }

@@ -230,6 +230,28 @@ class SuspectFinder {
     return assessment;
   }
 
+  // No route tells a spine from all its links to leaves. Where many links are dead, a few of them
+  // can be by chance.
+  [[nodiscard]] std::optional<Rival> find_dead_link_rival(const Assessment& assessment) const {
+    const ComponentId spine = assessment.component;
+    if (components_.get_component(spine).target != FaultTarget::kSpine ||
+        components_.spans_planes(spine)) {
+      return std::nullopt;
+    }
+    Rival rival{-search_.compute_cost(spine) - kConfirmationMargin, {}};
+    for (const SiteId site : components_.list_inner_links(components_.get_site(spine))) {
+      if (!components_.is_core_link(site)) {
+        rival.components.push_back(components_.get_id_like(site, spine));
+        rival.deficit +=
+            search_.compute_cost(rival.components.back()) - compute_log(kUsualFaultCount);
+      }
+    }
+    return search_.get_discount(rival.components.front()) != 0 &&
+                   has_outage(table_, assessment.hypotheses)
+               ? std::optional(rival)
+               : std::nullopt;
+  }
+
   // One event in each plane says nothing about any switch of a set.
   [[nodiscard]] bool is_set_of_stray_events(const Assessment& assessment) const {
     const std::vector<EventId> events = list_events(assessment.hypotheses);
@@ -331,7 +353,7 @@ class SuspectFinder {
           id, std::min(likelihood.get_survival(id), errors_.bound_survival(component, id)));
     }
     // The outages of other links make no other fault of this one likelier.
-    const double discount = likelihood.get_discounts().at(components_.get_kind(component));
+    const double discount = search_.get_discount(component);
     const double cost = search_.compute_cost(component) +
                         (discount == 0 || has_outage(table_, faults) ? 0.0 : discount);
     Assessment assessment = assess_component(component, std::move(faults), cost, likelihood);
@@ -347,6 +369,9 @@ class SuspectFinder {
     }
     if (auto cover = find_covering_links(table_, likelihood, assessment.hypotheses)) {
       assessment.rivals.push_back({0.0, std::move(cover->links)});
+    }
+    if (std::optional<Rival> rival = find_dead_link_rival(assessment)) {
+      assessment.rivals.push_back(std::move(*rival));
     }
     if (std::vector hosts = search_.get_stopped_hosts().list_silent_hosts(
             component, list_events(assessment.hypotheses));

@@ -67,14 +67,14 @@ class SuspectsScaleTest(SuspectsScaleTestCase):
         self.assertEqual(confirmed, faulty)
 
     def test_stopped_senders_do_not_confirm_their_receiver(self) -> None:
-        _, listed, confirmed = self.run_scenario("""
+        _, _, confirmed = self.run_scenario("""
             fabric = {hosts=48, nics_per_host=1, nics_per_leaf=16, planes=4, port_buffer="256KiB"}
             transport = {timeout="2ms"}
             traffic = [{pattern="incast", senders=47, size="256KiB"}]
             fault = [{target="host", host="13-40", kind="pause", at="8us", duration="50us"}]""")
         stopped = {f"nic,,,,{nic}" for nic in range(13, 41)}
         self.assertLessEqual(confirmed, stopped)
-        self.assertGreaterEqual(len(listed & stopped), len(stopped) / 2)
+        self.assertGreaterEqual(len(confirmed), len(stopped) / 2)
 
     def test_brief_stop_of_nearly_all_hosts_confirms_no_plane(self) -> None:
         faulty, _, confirmed = self.run_scenario("""
@@ -86,6 +86,21 @@ class SuspectsScaleTest(SuspectsScaleTestCase):
         self.assertLessEqual(confirmed, faulty)
         hosts = {int(row["host"]) for row in self.read_rows("last/suspects.csv") if row["host"]}
         self.assertEqual(hosts, set(range(23)))
+
+    def test_hosts_that_stop_for_one_round_trip_between_pods_confirm_no_switch(self) -> None:
+        faulty, _, confirmed = self.run_scenario("""
+            fabric = {hosts=16, nics_per_host=2, nics_per_leaf=8, planes=2, link_delay="1500ns", port_buffer="256KiB", pods=2, cores=1, core_link_delay="10us"}
+            traffic = [{pattern="all-to-all", size="32KiB"}]
+            fault = [{target="host", host="1-14", kind="pause", at="2us", duration="50us"}]""")
+        self.assertLessEqual(confirmed, faulty)
+
+    def test_many_dead_links_confirm_no_spine_of_a_small_pod(self) -> None:
+        faulty, listed, confirmed = self.run_scenario("""
+            fabric = {hosts=256, nics_per_host=1, nics_per_leaf=32, planes=4, pods=4, cores=1}
+            traffic = [{pattern="all-to-all", size="64KiB", group_size=32, placement="random"}]
+            fault = [{target="fabric-link", kind="down", count=120, silent=true}]""")
+        self.assertLessEqual(confirmed, faulty)
+        self.assertGreaterEqual(len(listed & faulty), 0.95 * len(faulty))
 
     def test_slow_links_are_listed_if_they_degrade_late_in_the_run(self) -> None:
         faulty, listed, confirmed = self.run_scenario("""

@@ -20,7 +20,7 @@ std::vector<Suspect> find_in_sparse_logs(const engine::Model& model, Evidence ev
   return find_suspects(model.scenario, model.topology, evidence, 1);
 }
 
-TEST(SparseLogTest, DeadLinksOfASpineDoNotConfirmIt) {
+TEST(SlowSparseLogTest, DeadLinksOfASpineDoNotConfirmIt) {
   const engine::Model model(parse_scenario(R"(
 fabric = {hosts=64, nics_per_leaf=32, planes=2}
 hardware = {preset="typical"}
@@ -39,7 +39,7 @@ fault = [{target="fabric-link", kind="down", count=300}])"));
   EXPECT_GE(confirmed_count, 270U);
 }
 
-TEST(SparseLogTest, ProbesOfAnIncastMakeNoSuspect) {
+TEST(SlowSparseLogTest, ProbesOfAnIncastMakeNoSuspect) {
   const engine::Model model(parse_scenario(R"(
 fabric = {hosts=4096}
 traffic = [{pattern="incast", senders=32760, size=8}])"));
