@@ -98,8 +98,8 @@ bool has_other_fault(const RunSummary& summary, const Fault& failure) {
   });
 }
 
-// The failures that met traffic. The pace is not defined in a run with failed writes.
-std::vector<FailureTests> list_failure_tests(const RunSummary& summary, bool has_failed_writes) {
+// The failures that met traffic. Their pace is that of the steps without failed writes.
+std::vector<FailureTests> list_failure_tests(const RunSummary& summary) {
   const std::vector<Fault>& faults = summary.scenario.faults;
   // An injected fault ends the judging of earlier ones, which the control could not know.
   const bool has_control =
@@ -119,7 +119,7 @@ std::vector<FailureTests> list_failure_tests(const RunSummary& summary, bool has
         faults[index].kind == FaultKind::kDown ? totals.recovery : metrics::Recovery{};
     FailureTests tests{index,
                        recovery,
-                       has_failed_writes ? metrics::PaceScore{} : totals.pace,
+                       totals.pace,
                        max_recovery_time,
                        has_control ? &summary.control->faults[index] : nullptr,
                        recovery.certain_end > max_recovery_time,
@@ -290,13 +290,9 @@ void judge_failures(const RunSummary& summary, std::span<const FailureTests> fai
 }  // namespace
 
 metrics::PaceScore get_pace_score(const RunSummary& summary, std::uint32_t fault_index) {
-  const metrics::Totals& totals = summary.results.totals;
-  const bool has_failed_write = std::ranges::any_of(totals.blocks, [](const auto& block) {
-    return block.second.get_ok_count() != block.second.get_write_count();
-  });
-  return has_failed_write || !metrics::has_complete_records(summary.plan)
-             ? metrics::PaceScore{}
-             : totals.faults.get_value(fault_index).pace;
+  return metrics::has_complete_records(summary.plan)
+             ? summary.results.totals.faults.get_value(fault_index).pace
+             : metrics::PaceScore{};
 }
 
 PromiseResult judge_failover(const RunSummary& summary) {
@@ -318,7 +314,7 @@ PromiseResult judge_failover(const RunSummary& summary) {
   }
   const metrics::WriteTotals writes = summary.results.sum_writes();
   const std::uint64_t failed_count = writes.get_write_count() - writes.get_ok_count();
-  const std::vector<FailureTests> failures = list_failure_tests(summary, failed_count != 0);
+  const std::vector<FailureTests> failures = list_failure_tests(summary);
   if (failed_count != 0) {
     judge_failed_writes(summary, failed_count, result);
   } else if (!failures.empty()) {

@@ -364,6 +364,13 @@ class ExceededLimitTest(VerdictTestCase):
         self.judge_promise("P3", FAILOVER, crash.replace("fault.2", "fault.1"), expected_status=1)
         self.assert_exceeded("P3", None, "not_tested")
 
+    def test_crash_in_a_later_step_does_not_hide_a_low_pace(self) -> None:
+        options = ("--set=fault.0.at=0us", "--set=job={steps=2, step_period='100ms'}")
+        crash = "--set=fault.1={target='host', host=3, kind='crash', at='100.1ms'}"
+        _, evidence = self.judge_promise("P3", OBLIVIOUS_FAILOVER, *options, crash, expected_status=1)
+        self.assert_exceeded("P3", True, "not_tested")
+        self.assertRegex(evidence, r"^Limit exceeded: a pace below 85% after fault 0\.")
+
     def test_incast_miss_is_reported_under_a_fault(self) -> None:
         self.judge_promise("P4", SMALL_INCAST, "--set=fault=[{target='nic', nic=8, kind='delay', extra_delay='2ms'}]")
         self.assert_exceeded("P4", True, "not_tested")

@@ -1,0 +1,57 @@
+"""Expected failures beside system/cli/verdict_test.py. See docs/known-issues.md."""
+
+import unittest
+from typing import Any
+
+from cli_testing import CliTestCase
+
+# Baseline policies keep these independent of the default transport.
+BASELINE = 'transport = {congestion_control="nscc", path_selection="oblivious"}\n'
+SHORT_ROUNDS = """
+fabric = {hosts=16, nics_per_host=1, nics_per_leaf=4, planes=2}
+traffic = [{pattern="ring", size="16KiB", rounds=100}]
+fault = [{target="fabric-link", plane=0, leaf=0, spine=0, kind="down", silent=true}]
+"""
+# The outage destroys at most two packets.
+HARMLESS_OUTAGE = """
+fabric = {hosts=16, nics_per_host=1, nics_per_leaf=8, planes=2}
+traffic = [{pattern="all-to-all", size=["200kB", "2MB"]}]
+fault = [{target="fabric-link", plane=0, leaf=0, spine=0, kind="flap", period="1s", down_time="300ns", at="30us", silent=true}]
+"""
+
+
+class ControlTestCase(CliTestCase):
+    def run_with_control(self, scenario: str, *options: str) -> Any:
+        """Returns summary.json."""
+        self.write_file("job.toml", BASELINE + scenario)
+        self.compute_digest("job.toml", "--control", *options)
+        return self.read_summary("last")
+
+
+class SlowKnownIssueVerdictTest(ControlTestCase):
+    @unittest.expectedFailure
+    def test_harmless_outage_does_not_break_the_promise(self) -> None:
+        for seed in range(1, 25):
+            promise = self.run_with_control(HARMLESS_OUTAGE, f"--seed={seed}")["promises"][2]
+            self.assertNotEqual(promise["verdict"], "broken", seed)
+
+    @unittest.expectedFailure
+    def test_slow_ring_of_short_rounds_exceeds_a_limit(self) -> None:
+        summary = self.run_with_control(SHORT_ROUNDS)
+        [step] = summary["steps"]
+        is_slow = step["slowest_ns"] > 1.5 * step["control_slowest_ns"]
+        self.assertEqual(bool(summary["promises"][2]["limit_exceeded"]), is_slow)
+
+
+class KnownIssueFaultCostTest(ControlTestCase):
+    @unittest.expectedFailure
+    def test_cost_includes_the_repairs_of_earlier_rounds(self) -> None:
+        summary = self.run_with_control(SHORT_ROUNDS)
+        [step], [fault] = summary["steps"], summary["faults"]
+        excess_time = step["slowest_ns"] - step["control_slowest_ns"]
+        self.assertGreater(fault["ideal_cost_ns"] + fault["repair_cost_ns"], 0.8 * excess_time)
+
+    @unittest.expectedFailure
+    def test_queueing_after_a_harmless_outage_is_not_unattributed(self) -> None:
+        parts = self.run_with_control(HARMLESS_OUTAGE, "--set=traffic.0.window=4")["steps"][0]["critical_path"]
+        self.assertGreater(parts["queueing_ns"], parts["unattributed_ns"])
