@@ -344,6 +344,20 @@ class SuspectFinder {
     if (faults.empty()) {
       return {};
     }
+    const bool has_congestion = faults.size() < hypotheses.size();
+    std::vector<Assessment> assessments =
+        assess_faults(component, std::move(faults), is_certain, likelihood);
+    // A sample can have too few events for a suspect, but enough to put congestion in doubt.
+    if (assessments.empty() && is_certain && has_congestion && !components_.spans_planes(component)) {
+      return assess_faults(component, {hypotheses.begin(), hypotheses.end()}, /*is_certain=*/false, likelihood);
+    }
+    return assessments;
+  }
+
+  // `faults` are some of the component's hypotheses in the model.
+  std::vector<Assessment> assess_faults(ComponentId component, std::vector<Hypothesis> faults,
+                                        bool is_certain, Likelihood& likelihood) const {
+    const std::span<const Hypothesis> hypotheses = search_.get_model().at(component);
     const Likelihood::Restorer restorer(likelihood, list_events(hypotheses));
     for (const Hypothesis& hypothesis : hypotheses) {
       likelihood.remove_hypothesis(hypothesis);
