@@ -348,8 +348,10 @@ class SuspectFinder {
     std::vector<Assessment> assessments =
         assess_faults(component, std::move(faults), is_certain, likelihood);
     // A sample can have too few events for a suspect, but enough to put congestion in doubt.
-    if (assessments.empty() && is_certain && has_congestion && !components_.spans_planes(component)) {
-      return assess_faults(component, {hypotheses.begin(), hypotheses.end()}, /*is_certain=*/false, likelihood);
+    if (assessments.empty() && is_certain && has_congestion &&
+        !components_.spans_planes(component)) {
+      return assess_faults(component, {hypotheses.begin(), hypotheses.end()}, /*is_certain=*/false,
+                           likelihood);
     }
     return assessments;
   }

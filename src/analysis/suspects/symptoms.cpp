@@ -23,6 +23,8 @@ constexpr int kBurstRoundTripCount = 3;
 constexpr double kMaxDoubtfulLoad = 0.75;
 constexpr double kMaxRefutingLoad = 0.35;
 constexpr double kMinExcessLoad = 1.05;
+constexpr double kMinSlowLinkProbability = 0.04;
+constexpr std::size_t kMinSlowLinkEventCount = 256;
 constexpr std::size_t kMinRefutingEventCount = 8;
 constexpr std::size_t kMaxLossesPerLateEvent = 16;
 constexpr double kMinQueueDelayRatio = 1.4;  // Of the 90th percentile to the 10th.
@@ -389,7 +391,11 @@ Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
       hypothesis.events.size() >= kMinRefutingEventCount) {
     return Cause::kFault;
   }
-  return load <= kMaxDoubtfulLoad ? Cause::kUndecided : Cause::kCongestion;
+  // A slow link can still carry its load. Bursts make only a few packets late in one plane alone.
+  const bool is_often_late = signal == Signal::kReportedLate && load < kMinExcessLoad &&
+                             hypothesis.probability >= kMinSlowLinkProbability &&
+                             hypothesis.events.size() >= kMinSlowLinkEventCount;
+  return load <= kMaxDoubtfulLoad || is_often_late ? Cause::kUndecided : Cause::kCongestion;
 }
 
 bool is_absent_from_logs(const ObservationTable& table, std::span<const Hypothesis> hypotheses) {

@@ -102,6 +102,16 @@ class SuspectsScaleTest(SuspectsScaleTestCase):
         self.assertLessEqual(confirmed, faulty)
         self.assertGreaterEqual(len(listed & faulty), 0.95 * len(faulty))
 
+    def test_slow_links_that_carry_their_load_on_typical_hardware_are_listed(self) -> None:
+        faulty, listed, confirmed = self.run_scenario("""
+            fabric = {hosts=8, nics_per_leaf=16}
+            hardware = {preset="typical"}
+            job = {steps=12}
+            traffic = [{pattern="all-to-all", size="1MiB", jitter="20us"}, {pattern="ring", size="2MiB", placement="random"}]
+            fault = [{target="fabric-link", kind="degrade", rate="60Gbps", count=4, silent=true}]""")
+        self.assertLessEqual(confirmed, faulty)
+        self.assertGreaterEqual(len(listed & faulty), 3)
+
     def test_slow_links_are_listed_if_they_degrade_late_in_the_run(self) -> None:
         faulty, listed, confirmed = self.run_scenario("""
             fabric = {hosts=8, nics_per_leaf=16, trimming=false}
