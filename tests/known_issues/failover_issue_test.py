@@ -9,6 +9,21 @@ fabric = { hosts = 8, planes = 2, nics_per_leaf = 8, spines = 4, link_delay = "1
 traffic = [{ pattern = "all-to-all", size = 1785714 }]
 fault = [{ target = "nic-link", kind = "down", at = "61us", silent = false }]
 """
+VERY_UNEVEN_SIZES = """
+fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 8 }
+traffic = [{ pattern = "all-to-all", group_size = 8, size = [943057, 60355648], placement = "random" }]
+fault = [{ target = "spine", kind = "down", at = "190us", silent = true }]
+"""
+UNEQUAL_PAIRWISE_EXCHANGE = """
+fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 16 }
+traffic = [{ pattern = "all-to-all", size = [1475733, 2951466], window = 2 }]
+fault = [{ target = "plane", kind = "down", at = "153us" }]
+"""
+LATE_RECEIVER = """
+fabric = { hosts = 128, nics_per_host = 1, nics_per_leaf = 64 }
+traffic = [{ pattern = "all-to-all", size = "1MB", placement = "random" }]
+fault = [{ target = "nic-link", kind = "down", at = "142us", silent = true }]
+"""
 
 
 class SlowKnownIssueFailoverTest(FailoverTestCase):
@@ -31,3 +46,15 @@ class SlowKnownIssueFailoverTest(FailoverTestCase):
     @unittest.expectedFailure
     def test_dead_fabric_link_after_the_outage_of_a_leaf(self) -> None:
         self.assert_promise_holds(CONSECUTIVE_FAILURES, 1, 11, 13, 22)
+
+    @unittest.expectedFailure
+    def test_long_write_beside_short_ones_that_have_the_minimum_share(self) -> None:
+        self.assert_promise_holds(VERY_UNEVEN_SIZES, 5235)
+
+    @unittest.expectedFailure
+    def test_pairwise_exchange_of_unequal_sizes(self) -> None:
+        self.assert_promise_holds(UNEQUAL_PAIRWISE_EXCHANGE, 2230)
+
+    @unittest.expectedFailure
+    def test_last_rounds_into_a_receiver_with_a_dead_link(self) -> None:
+        self.assert_promise_holds(LATE_RECEIVER, 7030, 7037)
