@@ -92,7 +92,7 @@ Picoseconds SilenceProber::get_deadline(const Profile& profile, const Connection
 void SilenceProber::record_reply(const Profile& profile, const PacketHeader& header,
                                  std::uint32_t plane, ConnectionLiveness& liveness,
                                  std::uint32_t connection_index, Picoseconds now) {
-  if (connection_index >= silences_.size()) {
+  if (connection_index >= silences_.size() || !silences_[connection_index].has_begun) {
     return;
   }
   Silence& silence = silences_[connection_index];
@@ -274,6 +274,7 @@ void SilenceProber::begin_silence(NicContext& nic, SendConnection& connection,
   if (liveness.state == ConnectionLiveness::State::kActive) {
     silences_.resize(std::max<std::size_t>(silences_.size(), connection_index + 1));
     Silence& silence = silences_[connection_index];
+    silence.has_begun = 1;
     silence.first_probe_time = kNever;
     silence.unanswered_count = silence.staggered_count = 0;
   }

@@ -13,7 +13,7 @@ class SilenceProber {
                      Picoseconds now, const DataPause& pause = {});
   // A silent peer has answered.
   void end_silence(Picoseconds now) { silence_end_time_ = now; }
-  // Takes any probe reply of the connection's peer.
+  // Takes any probe reply of the connection's peer. Ignores it if that was never silent.
   void record_reply(const Profile& profile, const PacketHeader& header, std::uint32_t plane,
                     ConnectionLiveness& liveness, std::uint32_t connection_index, Picoseconds now);
   // The round trip of the connection's recent probes, if every plane has delayed them. Otherwise 0.
@@ -55,6 +55,7 @@ class SilenceProber {
  private:
   // Of a connection's latest silence.
   struct Silence {
+    std::int64_t has_begun = 0;         // 0 if the connection was never silent.
     Picoseconds first_probe_time{0};    // kNever until that probe.
     Picoseconds congestion_time{0};     // See ProbeFields::congestion_age_ps.
     Picoseconds reply_time{0};          // Of the latest reply.

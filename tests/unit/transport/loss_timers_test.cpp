@@ -112,6 +112,22 @@ TEST_F(SilenceProberTest, BacksOffAndTimesOutExactly) {
   EXPECT_EQ(silence.data_probe_count, 0);
 }
 
+TEST_F(SilenceProberTest, SilenceOfAnotherConnectionDoesNotChangeTheEffectOfAReply) {
+  constexpr std::uint32_t kActiveIndex = 1;
+  PacketHeader reply{};
+  reply.probe.send_time_ps = Picoseconds{10us}.count();
+  for (const std::uint32_t silent_index : {kActiveIndex - 1, kActiveIndex + 1}) {
+    SilenceProber prober;
+    SendConnection silent_connection;
+    ConnectionLiveness active_liveness;
+    prober.begin_silence(get_nic(), silent_connection, silent_index, 0us);
+    prober.record_reply(get_profile(), reply, 0, active_liveness, kActiveIndex, 20us);
+    prober.record_reply(get_profile(), reply, 0, silent_connection.liveness, silent_index, 20us);
+    EXPECT_FALSE(prober.has_timely_probe_since(kActiveIndex, 0us)) << silent_index;
+    EXPECT_TRUE(prober.has_timely_probe_since(silent_index, 0us)) << silent_index;
+  }
+}
+
 TEST_F(SilenceProberTest, AQuarterOfTheFastProbesAreData) {
   EXPECT_NEAR(run_silence(ConnectionLiveness::kFastProbeCount).data_probe_count, 64, 20);
 }
