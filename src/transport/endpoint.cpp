@@ -58,11 +58,20 @@ SPRAY_FLATTEN void Endpoint::handle_ack(const PacketHeader& header, Picoseconds 
 }
 
 void Endpoint::handle_control_packet(const PacketHeader& header, Member member, Picoseconds now) {
+  if (header.kind <= PacketKind::kProbeReply && !is_keepalive(header)) {
+    detect_backlog(header, member.plane, now);
+  }
   switch (header.kind) {
     case PacketKind::kQuery:
       receiver_.handle_query(nic_, health_, header, member, now);
       break;
     case PacketKind::kProbe:
+      if (keepalives_.defer_probe(*nic_.profile, {header, member.plane}, now)) {
+        break;
+      }
+      if (!keepalives_.is_active()) {
+        ack_copier_.handle_probe(*nic_.profile, header, now);
+      }
       receiver_.handle_probe(nic_, health_, header, member, now);
       sender_.handle_peer_probe(nic_, health_, header, member.plane, now);
       held_probes_.handle_probe(nic_, {header, member.plane}, now);
@@ -88,6 +97,21 @@ void Endpoint::handle_control_packet(const PacketHeader& header, Member member, 
       health_.handle_link_packet(nic_, header, now);
       receiver_.announce_paths(nic_, health_, now);
   }
+}
+
+void Endpoint::detect_backlog(const PacketHeader& header, std::uint32_t plane, Picoseconds now) {
+  const Profile& profile = *nic_.profile;
+  const bool was_active = keepalives_.is_active();
+  if (!profile.is_fabric() || !keepalives_.record_arrival(profile, header.source, plane,
+                                                          health_.get_receive_planes(nic_), now)) {
+    return;
+  }
+  if (!was_active) {
+    receiver_.visit_incomplete_sources(
+        [&](NicId source) { keepalives_.add_peer(profile, source, now); });
+  }
+  // The answers to this NIC's own writes wait in the same backlog.
+  sender_.record_own_backlog(profile, keepalives_.get_round_time(), now);
 }
 
 void Endpoint::handle_link_signal(std::uint32_t plane, bool is_up, Picoseconds now) {
@@ -156,6 +180,15 @@ void Endpoint::run_timers(Picoseconds now) {
     receiver_.answer_held_probe(nic_, health_, probe->header,
                                 static_cast<std::uint32_t>(probe->plane), now);
   }
+  if (keepalives_.get_next_deadline() <= now) {
+    const auto has_incomplete_write = [&](NicId peer) {
+      return receiver_.has_incomplete_write(peer);
+    };
+    if (const std::optional<KeepaliveScheduler::Keepalive> keepalive = keepalives_.poll_keepalive(
+            nic_, health_.get_usable_planes(nic_), has_incomplete_write, now)) {
+      receiver_.send_keepalive(nic_, health_, *keepalive);
+    }
+  }
   update_probe_deadline();
 }
 
@@ -164,6 +197,13 @@ bool Endpoint::poll_control_packet(Picoseconds now, Stripe& stripe) {
   while (!nic_.control_packets.is_empty()) {
     stripe = {nic_.control_packets[0], 0};
     nic_.control_packets.pop_front();
+    if (keepalives_.is_active() && !keepalives_.admit_packet(profile, stripe.header, now))
+        [[unlikely]] {
+      continue;
+    }
+    if (ack_copier_.is_active(now)) [[unlikely]] {
+      ack_copier_.add_planes(nic_, stripe.header, now);
+    }
     const PlaneMask planes = control_limiter_.admit_packet(nic_, stripe.header, now);
     if (planes == 0) [[unlikely]] {
       continue;
@@ -194,7 +234,7 @@ bool Endpoint::poll_control_packet(Picoseconds now, Stripe& stripe) {
 // an outgoing control packet.
 void Endpoint::report_congestion(PacketHeader& header, Picoseconds now) {
   if (header.kind == PacketKind::kAck && (header.flags & HeaderFlags::kHasNewBytes) != 0 &&
-      header.ack.marked != 0) {
+      (header.ack.marked != 0 || keepalives_.is_active())) {
     last_congestion_time_ = now;
   } else if (header.kind == PacketKind::kProbeReply && last_congestion_time_ != kNever) {
     header.flags |= HeaderFlags::kHasCongestionAge;
@@ -249,7 +289,8 @@ double Endpoint::get_window(NicId peer) const { return sender_.get_window(*nic_.
 
 std::size_t Endpoint::get_memory_size() const {
   return sizeof(*this) + receiver_.get_memory_size() + health_.get_memory_size() +
-         sender_.get_memory_size() + nic_.get_memory_size() + leaf_arbiter_.get_memory_size();
+         sender_.get_memory_size() + nic_.get_memory_size() + leaf_arbiter_.get_memory_size() +
+         keepalives_.get_memory_size();
 }
 
 }  // namespace spray::transport

@@ -55,7 +55,8 @@ struct NicContext {
                     .test_id = 0,
                     .label_difference = 0,
                     .request_plane_code = 0,
-                    .reply_plane_code = 0};
+                    .reply_plane_code = 0,
+                    .round_time_ps = 0};
     return header;
   }
 

@@ -38,7 +38,9 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
   }
   const std::uint32_t* index = connection_indices_.find(connections_, header.source);
   if (index == nullptr) {
-    health.handle_probe_reply(nic, nullptr, header, plane, false, now);
+    if (!is_keepalive(header)) {
+      health.handle_probe_reply(nic, nullptr, header, plane, false, now);
+    }
     return;
   }
   SendConnection& connection = connections_[*index];
@@ -47,9 +49,11 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     return detector.handle_probe_reply(recovery_, {nic, health, connection, *index, now}, header,
                                        plane);
   });
-  paths_.visit([&](auto& policy) {
-    return policy.handle_probe_reply(connection.paths, *index, plane, header);
-  });
+  if (!is_keepalive(header)) {
+    paths_.visit([&](auto& policy) {
+      return policy.handle_probe_reply(connection.paths, *index, plane, header);
+    });
+  }
   // A link can be up for long enough for data one way, or for a probe both ways, but not for data
   // and its ACK.
   if (is_answer && (header.flags & HeaderFlags::kHasCumulativeSequence) != 0 &&

@@ -7,23 +7,20 @@ from incast_testing import IncastTestCase
 
 class KnownIssueFlappingNicTest(IncastTestCase):
     @unittest.expectedFailure
-    def test_up_time_of_one_round_trip_behind_deep_buffers_delays_no_recovery(self) -> None:
+    def test_up_time_of_half_a_percent_and_below_a_round_trip_causes_no_error(self) -> None:
         self.write_file(
             "job.toml",
-            """traffic = [{ pattern = "ring", size = 4853 }]
-fault = [{ target = "nic", nic = 0, kind = "flap", period = "30us", down_time = "27us", silent = true }]
-[fabric]
-hosts = 16
-nics_per_host = 1
-nics_per_leaf = 4
-link_rate = "400Gbps"
-link_delay = "300ns"
-port_buffer = "8MiB"
+            """seed = 20
+fabric = { hosts = 8, nics_per_host = 1, nics_per_leaf = 4 }
+job = { steps = 2, step_period = "1ms" }
+traffic = [{ pattern = "all-to-all", size = 409 }]
+fault = [{ target = "nic", nic = 0, kind = "flap", period = "554668ns", down_time = "552036ns" }]
 """,
         )
-        self.addCleanup(lambda: self.assertEqual(self.read_summary("last")["writes"]["failed"], 0))
+        # An expected failure would hide a run that fails. A cleanup's failure counts.
+        self.addCleanup(lambda: self.assertGreater(self.read_summary("last")["writes"]["ok"], 80))
         self.compute_digest("job.toml")
-        self.assertLess(self.read_summary("last")["steps"][0]["slowest_ns"], 500_000)
+        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
 
     @unittest.expectedFailure
     def test_incast_into_a_flapping_nic_behind_deep_buffers_holds_p4(self) -> None:

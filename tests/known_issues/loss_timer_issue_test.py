@@ -1,17 +1,16 @@
-"""Runs in which the loss timers that a NIC shares among its peers miss a promise."""
+"""Runs in which a slow receiver misses a promise. See docs/known-issues.md."""
 
 import unittest
 
 from incast_testing import IncastTestCase
 
-SLOW_NIC_WITH_OUTAGE = """
-seed = 234
-fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 8, link_rate = "400Gbps" }
+SLOW_RECEIVER_WITH_OUTAGE = """
+seed = 25
+fabric = { hosts = 128, nics_per_host = 1, nics_per_leaf = 8, planes = 1 }
 transport = { path_label = "entropy", timeout = "2ms" }
-job = { steps = 2, step_period = "1ms" }
-traffic = [{ pattern = "all-to-all", size = 10 }]
+traffic = [{ pattern = "incast", senders = 127, size = 64 }]
 fault = [
-  { target = "nic", nic = 0, kind = "degrade", rate = "48Mbps", direction = "down" },
+  { target = "nic", nic = 0, kind = "degrade", rate = "56Mbps", direction = "down" },
   { target = "nic", nic = 0, kind = "down", silent = true, at = "21us", duration = "627us" },
 ]
 """
@@ -28,12 +27,12 @@ class KnownIssueLossTimerTest(IncastTestCase):
     def run_scenario(self, scenario: str) -> None:
         self.write_file("job.toml", scenario)
         # An expected failure would hide a run that fails. A cleanup's failure counts.
-        self.addCleanup(lambda: self.assertGreater(self.read_summary("last")["writes"]["ok"], 1000))
+        self.addCleanup(lambda: self.assertGreater(self.read_summary("last")["writes"]["ok"], 80))
         self.compute_digest("job.toml")
 
     @unittest.expectedFailure
-    def test_brief_outage_of_a_slow_nic_fails_no_write(self) -> None:
-        self.run_scenario(SLOW_NIC_WITH_OUTAGE)
+    def test_outage_that_loses_the_first_queries_of_a_slow_incast_fails_no_write(self) -> None:
+        self.run_scenario(SLOW_RECEIVER_WITH_OUTAGE)
         self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
 
     @unittest.expectedFailure

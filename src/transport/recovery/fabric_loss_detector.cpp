@@ -154,6 +154,9 @@ void FabricLossDetector::handle_late_ack(LossRecovery& recovery, const Context& 
     return;  // The packets that a slow link still holds after a step have delayed nothing.
   }
   const AckFields& ack = header.ack;
+  if ((ack.arrived | ack.trimmed) != 0 && stall_time > profile.loss_deadline) {
+    prober_.record_arrival(context.connection_index, now);
+  }
   const bool is_every_ack_late =
       ack.arrived != 0 && recovery.get_rtt(context.connection).lacks_samples(profile, now);
   if (is_every_ack_late || ack.trimmed != 0 ||
@@ -179,6 +182,14 @@ TimeoutResult FabricLossDetector::handle_stripe_timeout(LossRecovery& recovery,
       now - stripe.send_time < peer_rtt && !stripe.has_placed_member) {
     recovery.get_stripes().set_timer(stripe_id,
                                      stripe.send_time + peer_rtt + profile.loss_deadline);
+    return {};
+  }
+  // A retransmission that is trimmed loads the peer's link like a request, and is limited like one.
+  if (const Picoseconds due_time =
+          prober_.get_lease(connection_index)
+              .find_loss_time(profile, stripe.send_time, connection.flight.packet_count);
+      due_time > now) {
+    recovery.get_stripes().set_timer(stripe_id, due_time);
     return {};
   }
   // A stripe that was never queried is asked about first, even past the loss timeout: the endpoint
@@ -207,8 +218,9 @@ TimeoutResult FabricLossDetector::handle_stripe_timeout(LossRecovery& recovery,
   TimeoutResult result = is_past_timeout
                              ? handle_lost_stripe(recovery, context, stripe_id, load)
                              : handle_overdue_stripe(recovery, context, stripe_id, load);
-  if (result.query_plane_count != 0 && !result.replaces_retransmission &&
-      !admit_early_query(context, stripe, load)) {
+  if (result.query_plane_count != 0 &&
+      ((!result.replaces_retransmission && !admit_early_query(context, stripe, load)) ||
+       !prober_.admit_request(nic, connection_index, now))) {
     result.query_plane_count = 0;
   }
   return result;
@@ -303,6 +315,10 @@ TimeoutResult FabricLossDetector::handle_overdue_stripe(LossRecovery& recovery,
   if ((is_bypassed || has_unanswered_queries || follows_outage) &&
       age >= recovery.get_rtt(connection).get_unqueued_timeout()) {
     return handle_lost_stripe(recovery, context, stripe_id, load);
+  }
+  if ((has_unanswered_queries || liveness.unanswered_query_count >= kMaxQueryCount) &&
+      is_slow_round_trip(profile, now - liveness.last_answer_time)) {
+    prober_.record_outage(profile, liveness, connection_index, now);
   }
   TimeoutResult result;
   // Probes pass the queues, and show whether the peer is alive while the stripe may be in one.

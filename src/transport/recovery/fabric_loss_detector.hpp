@@ -18,8 +18,8 @@ class FabricLossDetector {
                                                    const AckFields& ack,
                                                    const LossRecovery::AckResult& result,
                                                    bool is_nic_idle);
-  static void handle_late_ack(LossRecovery& recovery, const Context& context,
-                              const PacketHeader& header, bool was_idle, Picoseconds stall_time);
+  void handle_late_ack(LossRecovery& recovery, const Context& context, const PacketHeader& header,
+                       bool was_idle, Picoseconds stall_time);
   [[nodiscard]] TimeoutResult handle_stripe_timeout(LossRecovery& recovery, const Context& context,
                                                     std::uint32_t stripe_id,
                                                     const SenderLoad& load);
@@ -34,6 +34,10 @@ class FabricLossDetector {
   [[nodiscard]] bool handle_probe_reply(LossRecovery& recovery, const Context& context,
                                         const PacketHeader& header, std::uint32_t plane);
   void handle_peer_probe(const Context& context, const PacketHeader& header, std::uint32_t plane);
+
+  void record_own_backlog(const Profile& profile, Picoseconds round_time, Picoseconds now) {
+    prober_.record_own_backlog(profile, round_time, now);
+  }
 
   void request_pause(const LossRecovery& recovery, const Profile& profile, Picoseconds now) {
     data_pause_.request_pause(profile, recovery.get_rtt().get_loss_timeout(profile), now);

@@ -44,7 +44,9 @@ ProbeDecision FabricLossDetector::handle_probe_timeout(const LossRecovery& recov
   if (ConnectionLiveness& liveness = connection.liveness;
       !liveness.has_probe_timer && !liveness.is_silent() && connection.awaits_route() &&
       connection.writes.has_unacknowledged_packets()) {
-    probe_other_planes(context);
+    if (prober_.admit_request(nic, connection_index, now)) {
+      probe_other_planes(context);
+    }
     liveness.has_probe_timer = true;
     prober_.get_timers().set_timer(
         connection, connection_index,
@@ -61,7 +63,8 @@ void FabricLossDetector::handle_peer_probe(const Context& context, const PacketH
   const auto& [nic, health, connection, connection_index, now] = context;
   const PlaneMask plane_bit = PlaneMask{1} << plane;
   if (connection.liveness.is_silent() && !nic.has_port_backlog(plane_bit, now) &&
-      prober_.admit_triggered_probe(connection_index)) {
+      prober_.admit_triggered_probe(connection_index) &&
+      prober_.admit_request(nic, connection_index, now)) {
     nic.queue_probe(header.source, plane_bit, header.label, now).flags =
         HeaderFlags::kHasLowPriority;
   }
@@ -73,6 +76,11 @@ bool FabricLossDetector::handle_probe_reply(LossRecovery& recovery, const Contex
   const Profile& profile = *nic.profile;
   PeerPaths& paths = connection.paths;
   ConnectionLiveness& liveness = connection.liveness;
+  prober_.record_congestion(nic, header, connection_index, now);
+  // It shows neither a route nor a round trip.
+  if (is_keepalive(header)) {
+    return true;
+  }
   if (is_reply_overtaken(recovery, context, header.probe)) [[unlikely]] {
     health.handle_probe_reply(nic, nullptr, header, plane, false, now);
     // The plane is slow, not dead: it may be the only one left after a later failure.
@@ -92,7 +100,7 @@ bool FabricLossDetector::handle_probe_reply(LossRecovery& recovery, const Contex
       paths.has_replaced_slow_route = true;
     } else {
       paths.set_verified_route(plane, label, is_slow);
-      if (is_slow) {
+      if (is_slow && prober_.admit_request(nic, connection_index, now)) {
         probe_other_planes(context);
       }
     }

@@ -24,15 +24,17 @@ constexpr std::int64_t kMaxStaggeredCount = 32;
 // Each allows about 64 data probes.
 constexpr std::int64_t kMaxFastProbeRenewalCount = 128;
 
+// Saturates at half of kNever.
+Picoseconds multiply_duration(Picoseconds duration, std::int64_t count) {
+  return std::min(duration, kNever / 2 / count) * count;
+}
+
 // The time without progress that fails a connection, even if the peer answers. A packet can be
 // queued for a loss deadline, so it allows for an outage and for many attempts of that length.
 Picoseconds compute_progress_timeout(const Profile& profile) {
-  const auto multiply = [](Picoseconds duration, std::int64_t count) {
-    return std::min(duration, kNever / 2 / count) * count;
-  };
   const Picoseconds timeout = profile.config.timeout;
-  return std::max(multiply(timeout, profile.stall_timeout_count),
-                  timeout + multiply(profile.loss_deadline, kMinAttemptCount));
+  return std::max(multiply_duration(timeout, profile.stall_timeout_count),
+                  timeout + multiply_duration(profile.loss_deadline, kMinAttemptCount));
 }
 
 // Returns `probe_time`, or an earlier time in `pause` if the probe would miss that. The interval of
@@ -66,14 +68,6 @@ Picoseconds SilenceProber::Silence::estimate_queueing_delay(const Profile& profi
   return probe_rtt - std::min(std::max(min_probe_rtt, profile.round_trip), probe_rtt);
 }
 
-// Whether the latest reply met a queue that could have grown into the present silence.
-bool SilenceProber::Silence::has_queue(const Profile& profile, const ConnectionLiveness& liveness,
-                                       Picoseconds now) const {
-  constexpr std::int64_t kMaxGrowthFactor = 32;
-  return estimate_queueing_delay(profile, liveness, now) >
-         std::max(profile.round_trip, (now - liveness.last_answer_time) / kMaxGrowthFactor);
-}
-
 // A peer has nothing to answer while the data is queued, so an outage may have begun only with the
 // first probe, and the probes after its end need a few round trips. If that probe follows the last
 // answer within a few propagation delays and a quarter of the timeout, the answer marks the start
@@ -85,14 +79,66 @@ Picoseconds SilenceProber::get_deadline(const Profile& profile, const Connection
 
       first_probe_time - liveness.last_answer_time >
       std::min(2 * profile.timeout_threshold, profile.config.timeout / 4);
-  return profile.config.timeout + (is_start_uncertain ? first_probe_time + profile.probe_interval
-                                                      : liveness.last_answer_time);
+  return profile.config.timeout + postpone_start(profile, connection_index,
+                                                 is_start_uncertain
+                                                     ? first_probe_time + profile.probe_interval
+                                                     : liveness.last_answer_time);
+}
+
+// Keepalives show that the peer is alive, but not that this NIC reaches it, so there is a limit.
+Picoseconds SilenceProber::postpone_start(const Profile& profile, std::uint32_t connection_index,
+                                          Picoseconds start_time) const {
+  const Picoseconds lease_end_time = get_lease(connection_index).end_time;
+  return start_time +
+         std::clamp(lease_end_time - start_time, Picoseconds{0},
+                    multiply_duration(profile.config.timeout, Profile::kMaxStallTimeoutCount));
+}
+
+void SilenceProber::record_congestion(NicContext& nic, const PacketHeader& header,
+                                      std::uint32_t connection_index, Picoseconds now) {
+  const Picoseconds round_time{header.probe.round_time_ps};
+  if (round_time.count() == 0 && connection_index >= silences_.size()) {
+    return;
+  }
+  Silence& silence = get_silence(connection_index);
+  const bool had_lease = now < silence.lease.end_time;
+  silence.lease.renew(*nic.profile, round_time, now);
+  // The bucket starts empty, since the earlier requests have made the backlog.
+  if (!had_lease && now < silence.lease.end_time) {
+    silence.request_time = now + draw_interval(nic, silence.lease.request_interval);
+  }
+  if ((header.flags & HeaderFlags::kHasCongestionAge) != 0 &&
+      (silence.has_begun != 0 || round_time.count() != 0)) {
+    silence.congestion_time =
+        std::max(silence.congestion_time, now - Picoseconds{header.probe.congestion_age_ps});
+  }
+}
+
+KeepaliveLease SilenceProber::get_lease(std::uint32_t connection_index) const {
+  return connection_index < silences_.size() &&
+                 silences_[connection_index].lease.end_time > own_lease_.end_time
+             ? silences_[connection_index].lease
+             : own_lease_;
+}
+
+bool SilenceProber::admit_request(NicContext& nic, std::uint32_t connection_index,
+                                  Picoseconds now) {
+  const Picoseconds interval = get_lease(connection_index).get_request_interval(now);
+  if (interval.count() == 0) {
+    return true;
+  }
+  Picoseconds& request_time = get_silence(connection_index).request_time;
+  if (now < request_time) {
+    return false;
+  }
+  request_time = now + draw_interval(nic, interval);
+  return true;
 }
 
 void SilenceProber::record_reply(const Profile& profile, const PacketHeader& header,
                                  std::uint32_t plane, ConnectionLiveness& liveness,
                                  std::uint32_t connection_index, Picoseconds now) {
-  if (connection_index >= silences_.size() || !silences_[connection_index].has_begun) {
+  if (connection_index >= silences_.size() || silences_[connection_index].has_begun == 0) {
     return;
   }
   Silence& silence = silences_[connection_index];
@@ -126,9 +172,18 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
     silence.slow_planes = 0;
     silence.timely_probe_time = std::max(silence.timely_probe_time, send_time);
   }
-  if ((header.flags & HeaderFlags::kHasCongestionAge) != 0) {
-    silence.congestion_time =
-        std::max(silence.congestion_time, now - Picoseconds{header.probe.congestion_age_ps});
+}
+
+// Backoff would grow exponentially in the number of probes that miss the up times. A dead peer
+// never returns, and so keeps its backoff.
+void SilenceProber::record_outage(const Profile& profile, const ConnectionLiveness& liveness,
+                                  std::uint32_t connection_index, Picoseconds now) {
+  Silence& silence = get_silence(connection_index);
+  const Picoseconds earlier_time = std::exchange(silence.outage_time, now);
+  if (liveness.last_answer_time > earlier_time && now - earlier_time < profile.hold_down_time &&
+      liveness.get_stall_time(now) < profile.hold_down_time &&
+      timers_.get_count() <= kFewSilentCount) {
+    silence.flap_end_time = now + profile.hold_down_time;
   }
 }
 
@@ -147,22 +202,27 @@ Picoseconds SilenceProber::find_slow_rtt(const Profile& profile, std::uint32_t c
 }
 
 // If a path loses most packets, the few probes that arrive must not lose their replies too.
-std::uint8_t SilenceProber::draw_reply_flags(NicContext& nic, const ConnectionLiveness& liveness,
-                                             std::uint32_t connection_index,
+std::uint8_t SilenceProber::draw_reply_flags(NicContext& nic, std::uint32_t connection_index,
                                              Picoseconds now) const {
   const Silence& silence = silences_[connection_index];
+  if (silence.unanswered_count <= (now < probe_loss_end_time_ ? 0 : kMinProbeCount / 16)) {
+    return 0;
+  }
   // Among many silent connections a part of the probes asks for copies, since each port may work in
   // only one direction.
   constexpr std::uint32_t kProbesPerRequest = 8;
   const bool has_few_silent = timers_.get_count() <= kFewSilentCount;
-  if (silence.unanswered_count <= (now < probe_loss_end_time_ ? 0 : kMinProbeCount / 16) ||
-      (!has_few_silent && nic.draw_below(kProbesPerRequest) != 0)) {
-    return 0;
-  }
-  // The copies would lengthen a queue, so the latest reply must have met none.
-  const bool has_queue = silence.has_queue(*nic.profile, liveness, now);
-  return static_cast<std::uint8_t>((has_few_silent ? HeaderFlags::kRequestsHeldReply : 0) |
-                                   (has_queue ? 0 : HeaderFlags::kRequestsCopies));
+  // A write needs several replies. Rarer ones would only postpone its failure, with more probes.
+  constexpr std::int64_t kMinHeldReplyCount = 4;
+  const Profile& profile = *nic.profile;
+  const bool requests_held_reply =
+      has_few_silent ||
+      std::cmp_less_equal(
+          timers_.get_count(),
+          profile.config.timeout / HeldProbes::get_reply_interval(profile) / kMinHeldReplyCount);
+  const bool requests_copies = has_few_silent || nic.draw_below(kProbesPerRequest) == 0;
+  return static_cast<std::uint8_t>((requests_held_reply ? HeaderFlags::kRequestsHeldReply : 0) |
+                                   (requests_copies ? HeaderFlags::kRequestsCopies : 0));
 }
 
 bool SilenceProber::admit_urgent_probe(const Profile& profile, const ConnectionLiveness& liveness,
@@ -191,19 +251,27 @@ Picoseconds SilenceProber::compute_progress_allowance(const Profile& profile,
                                                       const ConnectionLiveness& liveness,
                                                       std::uint32_t connection_index,
                                                       Picoseconds now) const {
-  Picoseconds stall_time = liveness.get_stall_time(now);
+  Picoseconds start_time = liveness.last_progress_time;
   if (connection_index < silences_.size()) {
-    stall_time = std::min(stall_time, now - silences_[connection_index].congestion_time);
+    start_time = std::max(start_time, silences_[connection_index].congestion_time);
   }
+  const Picoseconds stall_time = now - postpone_start(profile, connection_index, start_time);
   return std::max(compute_progress_timeout(profile) - stall_time, Picoseconds{0});
 }
 
 bool SilenceProber::has_progress_timeout(const Profile& profile, const ConnectionLiveness& liveness,
                                          std::uint32_t connection_index, Picoseconds loss_timeout,
                                          Picoseconds now) const {
-  // The queue of a degraded link can hold a packet for many timeouts.
-  constexpr std::int64_t kMinLossTimeoutCount = 8;
-  if (liveness.get_stall_time(now) / kMinLossTimeoutCount < loss_timeout) {
+  // The queue of a degraded link can hold a packet for many timeouts, behind duplicates of earlier
+  // ones. If not even those arrive, no such queue explains the stall.
+  constexpr std::int64_t kQueuedLossTimeoutCount = 8;
+  constexpr std::int64_t kMinLossTimeoutCount = 3;
+  Picoseconds arrival_time = liveness.last_progress_time;
+  if (connection_index < silences_.size()) {
+    arrival_time = std::max(arrival_time, silences_[connection_index].arrival_time);
+  }
+  if (liveness.get_stall_time(now) / kQueuedLossTimeoutCount < loss_timeout &&
+      (now - arrival_time) / kMinLossTimeoutCount < loss_timeout) {
     return false;
   }
   return compute_progress_allowance(profile, liveness, connection_index, now).count() == 0;
@@ -216,7 +284,10 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
   const Picoseconds timeout = profile.config.timeout;
   const Picoseconds remaining_time =
       std::max(get_deadline(profile, liveness, connection_index, now) - now, Picoseconds{0});
-  const Picoseconds backoff = liveness.is_flapping() ? Picoseconds{0} : liveness.get_backoff(now);
+  const Picoseconds backoff =
+      liveness.is_flapping() || now < silences_[connection_index].flap_end_time
+          ? Picoseconds{0}
+          : liveness.get_backoff(now);
   // A link that is up for little more than a round trip passes one probe in 100. A NIC that has
   // lately needed many probes for a reply keeps kMinProbeCount of them ahead of either timeout.
   Picoseconds max_interval = timeout / kMinProbeCount;
@@ -244,16 +315,7 @@ Picoseconds SilenceProber::draw_probe_time(NicContext& nic, const ConnectionLive
       std::max({std::min({backoff, max_interval, remaining_time / 2}),
                 std::min(2 * queueing_delay, remaining_time / 4), reply_time,
                 timers_.compute_min_interval(profile, remaining_time)});
-  const Picoseconds probe_time = now + std::min(draw_interval(nic, interval), remaining_time);
-  if (silence.first_probe_time != kNever || now < probe_loss_end_time_ ||
-      liveness.get_stall_time(liveness.last_answer_time) <= timeout) {
-    return probe_time;
-  }
-  // The peer answers but receives no data. kMinProbeCount probes from each of many senders
-  // can take half of its link, so each answer suspends them.
-  const Picoseconds suspension = std::max(
-      timeout / 8, std::min(liveness.get_backoff(now), compute_progress_timeout(profile) / 16));
-  return std::max(probe_time, liveness.last_answer_time + draw_interval(nic, suspension));
+  return now + std::min(draw_interval(nic, interval), remaining_time);
 }
 
 // If many peers are silent and none has returned lately, they likely share one fault. Their probes
@@ -272,8 +334,7 @@ void SilenceProber::begin_silence(NicContext& nic, SendConnection& connection,
                                   const DataPause& pause) {
   const ConnectionLiveness& liveness = connection.liveness;
   if (liveness.state == ConnectionLiveness::State::kActive) {
-    silences_.resize(std::max<std::size_t>(silences_.size(), connection_index + 1));
-    Silence& silence = silences_[connection_index];
+    Silence& silence = get_silence(connection_index);
     silence.has_begun = 1;
     silence.first_probe_time = kNever;
     silence.unanswered_count = silence.staggered_count = 0;
@@ -300,8 +361,17 @@ ProbeDecision SilenceProber::handle_timeout(NicContext& nic, SendConnection& con
     const bool needs_reply = connection.writes.has_unacknowledged_packets() &&
                              compute_progress_allowance(profile, liveness, connection_index, now) <
                                  compute_progress_timeout(profile) / 2;
-    return needs_reply ? describe_probe(nic, connection, connection_index, false, now)
-                       : ProbeDecision{};
+    return needs_reply && admit_request(nic, connection_index, now)
+               ? describe_probe(nic, connection, connection_index, false, now)
+               : ProbeDecision{};
+  }
+  if (!admit_request(nic, connection_index, now)) {
+    silence.first_probe_time = std::min(silence.first_probe_time, now);
+    silence.staggered_count = 0;
+    timers_.set_timer(connection, connection_index,
+                      std::min({silence.request_time, get_lease(connection_index).end_time,
+                                get_deadline(profile, liveness, connection_index, now)}));
+    return {};
   }
   if (silence.staggered_count != 0) {
     timers_.set_timer(connection, connection_index,
@@ -325,7 +395,7 @@ ProbeDecision SilenceProber::describe_probe(NicContext& nic, SendConnection& con
   const bool has_priority = connection.admit_priority_request(profile, now);
   const bool is_urgent =
       !has_priority && admit_urgent_probe(profile, liveness, connection_index, now);
-  std::uint8_t reply_flags = draw_reply_flags(nic, liveness, connection_index, now);
+  std::uint8_t reply_flags = draw_reply_flags(nic, connection_index, now);
   if (is_urgent) {
     reply_flags &= HeaderFlags::kRequestsHeldReply;  // Copies would have its priority.
   }
@@ -349,6 +419,7 @@ void SilenceProber::begin_probe_interval(NicContext& nic, const SendConnection& 
   silence.triggered_count = 0;
   if (now - silence.first_probe_time > profile.probe_interval) {
     last_outage_time_ = now;
+    record_outage(profile, liveness, connection_index, now);
   }
   silence.interval_end_time =
       include_pause(nic, pause, draw_probe_time(nic, liveness, connection_index, now), now);
@@ -363,7 +434,6 @@ void SilenceProber::begin_probe_interval(NicContext& nic, const SendConnection& 
       now < probe_loss_end_time_ || now - silence.first_probe_time > profile.config.timeout / 16;
   if (may_miss_up_time && !profile.has_scarce_control_buffer &&
       silence.unanswered_count > kMinProbeCount / 16 && interval >= profile.round_trip / 2 &&
-      !silence.has_queue(profile, liveness, now) &&
       interval >=
           probe_count * silent_count * ProbeTimers::kHeaderSlotsPerProbe * profile.header_time) {
     // A path that has passed several probes, but no data, is worth more of them than a dead one.

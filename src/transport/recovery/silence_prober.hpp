@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transport/recovery/data_pause.hpp"
+#include "transport/recovery/keepalive_lease.hpp"
 #include "transport/recovery/probe_timers.hpp"
 
 namespace spray::transport {
@@ -16,15 +17,34 @@ class SilenceProber {
   // Takes any probe reply of the connection's peer. Ignores it if that was never silent.
   void record_reply(const Profile& profile, const PacketHeader& header, std::uint32_t plane,
                     ConnectionLiveness& liveness, std::uint32_t connection_index, Picoseconds now);
+  // Takes what any probe reply or keepalive says about the queues into the connection's peer.
+  void record_congestion(NicContext& nic, const PacketHeader& header,
+                         std::uint32_t connection_index, Picoseconds now);
+  void record_own_backlog(const Profile& profile, Picoseconds round_time, Picoseconds now) {
+    own_lease_.renew(profile, round_time, now);
+  }
+  // The later of its peer's and its NIC's.
+  [[nodiscard]] KeepaliveLease get_lease(std::uint32_t connection_index) const;
+  // Takes the token for a query or a probe of any kind. There is no limit without a lease.
+  [[nodiscard]] bool admit_request(NicContext& nic, std::uint32_t connection_index,
+                                   Picoseconds now);
   // The round trip of the connection's recent probes, if every plane has delayed them. Otherwise 0.
   [[nodiscard]] Picoseconds find_slow_rtt(const Profile& profile, std::uint32_t connection_index,
                                           Picoseconds now) const;
+  // A packet of the connection has reached its peer, although that may be no progress.
+  void record_arrival(std::uint32_t connection_index, Picoseconds now) {
+    get_silence(connection_index).arrival_time = now;
+  }
   // Whether the connection fails for lack of progress, even if its peer answers.
   [[nodiscard]] bool has_progress_timeout(const Profile& profile,
                                           const ConnectionLiveness& liveness,
                                           std::uint32_t connection_index, Picoseconds loss_timeout,
                                           Picoseconds now) const;
 
+  // The connection's queries or probes have had no answer for several round trips. If its peer has
+  // lately returned from another such outage, its path flaps.
+  void record_outage(const Profile& profile, const ConnectionLiveness& liveness,
+                     std::uint32_t connection_index, Picoseconds now);
   // Whether some peer has left probes unanswered for several round trips, after `time`.
   [[nodiscard]] bool has_outage_since(Picoseconds time) const { return last_outage_time_ > time; }
 
@@ -49,7 +69,8 @@ class SilenceProber {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(timers_, silences_, silence_end_time_, last_outage_time_, probe_loss_end_time_);
+    archive(timers_, silences_, silence_end_time_, last_outage_time_, probe_loss_end_time_,
+            own_lease_);
   }
 
  private:
@@ -69,21 +90,30 @@ class SilenceProber {
     Picoseconds interval_end_time{0};             // Of the current probe interval.
     std::int64_t staggered_count = 0;             // Staggered probes that are due before then.
     std::uint64_t slow_planes = 0;                // With a slow reply since the latest timely one.
+    Picoseconds outage_time = -kNever / 2;        // When requests were last found unanswered.
+    Picoseconds flap_end_time{0};                 // Until then, the probes do not back off.
+    Picoseconds arrival_time{0};  // Of the latest ACK in a stall that reported a packet.
+    KeepaliveLease lease;
+    Picoseconds request_time{0};  // From which the next query or probe is admitted under a lease.
 
     [[nodiscard]] Picoseconds estimate_queueing_delay(const Profile& profile,
                                                       const ConnectionLiveness& liveness,
                                                       Picoseconds now) const;
-    [[nodiscard]] bool has_queue(const Profile& profile, const ConnectionLiveness& liveness,
-                                 Picoseconds now) const;
   };
 
+  [[nodiscard]] Silence& get_silence(std::uint32_t connection_index) {
+    silences_.resize(std::max<std::size_t>(silences_.size(), connection_index + 1));
+    return silences_[connection_index];
+  }
+  // The time from which a timeout runs that would otherwise run from `start_time`.
+  [[nodiscard]] Picoseconds postpone_start(const Profile& profile, std::uint32_t connection_index,
+                                           Picoseconds start_time) const;
   // `is_staggered`: the probe takes one plane now, and the others later in its interval.
   [[nodiscard]] ProbeDecision describe_probe(NicContext& nic, SendConnection& connection,
                                              std::uint32_t connection_index, bool is_staggered,
                                              Picoseconds now);
   // The HeaderFlags with which the connection's next probe asks for more than one reply.
-  [[nodiscard]] std::uint8_t draw_reply_flags(NicContext& nic, const ConnectionLiveness& liveness,
-                                              std::uint32_t connection_index,
+  [[nodiscard]] std::uint8_t draw_reply_flags(NicContext& nic, std::uint32_t connection_index,
                                               Picoseconds now) const;
   // Returns whether the next probe takes the control class, on one plane, because those of low
   // priority may all be queued or dropped.
@@ -109,6 +139,7 @@ class SilenceProber {
   Picoseconds silence_end_time_{0};
   Picoseconds last_outage_time_{0};
   Picoseconds probe_loss_end_time_{0};  // Until then, a path is known to lose most probes.
+  KeepaliveLease own_lease_;
 };
 
 }  // namespace spray::transport

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fuzz/record_checker.hpp"
@@ -459,14 +458,13 @@ TEST(RegressionTest, ShortTimeoutAtADegradedReceiverCausesNoError) {
 }
 
 // The link carries fewer than two headers of each sender in a timeout.
-TEST(KnownIssueProbeQueueTest, FirstQueriesOfAnIncastCauseNoError) {
+TEST(RegressionTest, FirstQueriesOfAnIncastCauseNoError) {
   const RunRecord record = record_run(parse_scenario(R"(
     fabric = { hosts = 257, nics_per_host = 1, nics_per_leaf = 8, planes = 1 }
     transport = { timeout = "2ms" }
     traffic = [{ pattern = "incast", size = 64, senders = 256 }]
     fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "100Mbps" }])"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok)),
-                          "is_ok");
+  EXPECT_TRUE(std::ranges::all_of(record.writes, &WriteRow::is_ok));
 }
 
 // A full queue takes over four timeouts to drain.
@@ -611,7 +609,7 @@ TEST(RegressionTest, HeavyLossCausesNoLongSilence) {
 }
 
 // The packets that survive could carry the write in 1.6 ms.
-TEST(KnownIssueHeavyLossTest, WriteTakesAtMostTenTimesItsIdealTime) {
+TEST(RegressionTest, WriteUnderHeavyLossTakesAtMostTenTimesItsIdealTime) {
   const std::string text = R"(
     fabric = { hosts = 2, nics_per_host = 1, nics_per_leaf = 1, spines = 4 }
     traffic = [{ pattern = "incast", senders = 1, size = "8MB" }]
@@ -621,8 +619,7 @@ TEST(KnownIssueHeavyLossTest, WriteTakesAtMostTenTimesItsIdealTime) {
     completion_time = std::max(
         completion_time, record_run(parse_scenario(text, {seed})).writes.at(0).completion_time);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(completion_time, std::chrono::milliseconds{16}),
-                          "completion_time");
+  EXPECT_LE(completion_time, std::chrono::milliseconds{16});
 }
 
 // From seed 1000000100187. The NICs receive nothing while they wait for the crashed host.

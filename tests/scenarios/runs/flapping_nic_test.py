@@ -44,6 +44,35 @@ trimming = false
 
 
 class FlappingNicTest(CliTestCase):
+    def test_up_time_of_one_round_trip_behind_deep_buffers_delays_no_recovery(self) -> None:
+        self.write_file(
+            "job.toml",
+            """traffic = [{ pattern = "ring", size = 4853 }]
+fault = [{ target = "nic", nic = 0, kind = "flap", period = "30us", down_time = "27us", silent = true }]
+[fabric]
+hosts = 16
+nics_per_host = 1
+nics_per_leaf = 4
+link_rate = "400Gbps"
+link_delay = "300ns"
+port_buffer = "8MiB"
+""",
+        )
+        self.compute_digest("job.toml")
+        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
+        self.assertLess(self.read_summary("last")["steps"][0]["slowest_ns"], 500_000)
+
+    def test_up_time_below_a_round_trip_with_31_silent_peers_causes_no_error(self) -> None:
+        self.write_file(
+            "job.toml",
+            """fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 8 }
+traffic = [{ pattern = "all-to-all", size = 352 }]
+fault = [{ target = "nic", nic = 0, kind = "flap", period = "50us", down_time = "47500ns", silent = true }]
+""",
+        )
+        self.compute_digest("job.toml")
+        self.assertEqual(self.read_summary("last")["writes"]["failed"], 0)
+
     def test_up_time_of_one_percent_and_below_a_round_trip_causes_no_error(self) -> None:
         self.write_file("job.toml", SHORT_UP_TIME_SCENARIO.replace("27us", "29700ns"))
         self.compute_digest("job.toml", "--set=job.steps=4")

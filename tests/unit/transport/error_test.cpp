@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <bit>
@@ -169,7 +168,7 @@ TEST(ErrorTest, LostRepliesDoNotPostponeTheProgressTimeout) {
 }
 
 // The progress timeout is at least 8 loss timeouts, which follow the round trips of earlier data.
-TEST(KnownIssueProgressTimeoutTest, LongRoundTripDoesNotPostponeTheProgressTimeout) {
+TEST(ErrorTest, LongRoundTripDoesNotPostponeTheProgressTimeout) {
   TestNetwork network({.timeout = 10ms});
   bool drops_data = false;
   network.set_filter([&](TestPacket& packet) {
@@ -190,11 +189,8 @@ TEST(KnownIssueProgressTimeoutTest, LongRoundTripDoesNotPostponeTheProgressTimeo
   drops_data = true;
   network.post_write(kSender, TestNetwork::make_request(kReceiver, 0, 100));
   network.run_for(40ms);
-  const bool has_failed = network.get_statuses(kSender).back() == WriteStatus::kTimeout;
-  network.run_for(120ms);
 
   EXPECT_EQ(network.get_statuses(kSender).back(), WriteStatus::kTimeout);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_failed), "has_failed");
 }
 
 TEST(ErrorTest, ReceiverRestartFailsOnlyWritesWithTheOldKey) {
