@@ -14,6 +14,10 @@ A worker reported one figure, the least that its machine and groups had availabl
 
 A worker reports its machine and each limited group. Each is divided among the workers that are in it. A worker that joins takes the larger measurement of its connected siblings.
 
+At first only the coordinator's copy had that figure, and an independent test saw the next coordinator, or a sweep's next run, refuse the workers again. The welcome now returns it to the worker, and a sweep passes it to its runs. That part was checked with control groups, and has no test in the suite.
+
+Cost: after a group's limit is lowered, a restarted worker inherits the earlier figure.
+
 ## Test
 
 `PlannerTest.WorkersThatRestartBesideOthersKeepTheirShareOfTheMachine`, `PlannerTest.OnlyTheWorkersOfAControlGroupDivideItsMemory`.

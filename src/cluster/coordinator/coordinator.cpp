@@ -321,7 +321,8 @@ class Coordinator {
     worker.channel->send_message(
         encode_message<Order>(Welcome{directory_->get_record().run_id,
                                       {liveness.keepalive_interval, 2 * liveness.timeout},
-                                      compressed_scenario_}));
+                                      compressed_scenario_,
+                                      worker.description}));
   }
 
   void reload_record(std::uint64_t last_sequence) {

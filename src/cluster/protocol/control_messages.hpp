@@ -141,11 +141,12 @@ using Directive = std::variant<TakeCheckpoint, InjectFaults>;
 struct Welcome {
   std::uint64_t run_id = 0;
   Liveness liveness;
-  Bytes compressed_scenario;  // Without injected faults.
+  Bytes compressed_scenario;        // Without injected faults.
+  WorkerDescription description{};  // With its inherited memory sizes, for the next coordinator.
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(run_id, liveness, compressed_scenario);
+    archive(run_id, liveness, compressed_scenario, description);
   }
 };
 

@@ -9,6 +9,7 @@
 #include "cluster/coordinator/client.hpp"
 #include "cluster/coordinator/coordinator.hpp"
 #include "cluster/coordinator/injection_queue.hpp"
+#include "cluster/protocol/memory_shares.hpp"
 #include "cluster/system/machine.hpp"
 #include "net/channel/log.hpp"
 
@@ -85,6 +86,9 @@ void WorkerGateway::add_worker(ConnectedWorker worker) {
     for (MemoryGroup& group : description.memory_groups) {
       group.available_size -= std::min(kCoordinatorMemorySize, group.available_size / 2);
     }
+  }
+  for (const auto& [other_id, other] : workers_) {
+    cluster::inherit_memory_sizes(description, other.request.worker);
   }
   const WorkerId id = description.id;
   if (recall_timeouts_.erase(id) != 0) {

@@ -16,9 +16,6 @@ void WorkerPool::add_worker(const cluster::WorkerDescription& description,
   entry->second.image_runs = std::move(image_runs);
   if (is_new) {
     entry->second.description = description;
-    for (const auto& [id, other] : workers_) {
-      cluster::inherit_memory_sizes(entry->second.description, other.description);
-    }
     memory_shares_.add_worker(description);
     inherit_loss_count(description.storage_id);
     entry->second.is_quarantined = loss_counts_[description.storage_id] >= kQuarantineLossCount;

@@ -8,6 +8,7 @@
 
 #include "base/machine.hpp"
 #include "cluster/checkpoint/state_directory.hpp"
+#include "cluster/protocol/memory_shares.hpp"
 #include "cluster/system/machine.hpp"
 #include "cluster/worker/fencing_notifier.hpp"
 #include "cluster/worker/leaf_preloader.hpp"
@@ -281,6 +282,7 @@ class Worker {
   void handle_order(const Welcome& order) {
     is_accepted_ = true;
     run_id_ = order.run_id;  // First: a memory failure below counts for this run.
+    inherit_memory_sizes(description_, order.description);
     auto scenario = std::make_shared<Scenario>();
     deserialize_values(decompress_bytes(order.compressed_scenario), *scenario);
     scenario_ = std::move(scenario);
