@@ -135,3 +135,24 @@ Not tried: the expected count of lost packets as a control variate for that last
 
 - A NIC that fails between a step's ideal end and its real end stalls that step, and the timeline misses it: 8% of one scenario's loss.
 - A flap with a period above the step's ideal time is evaluated in every step. A month of one such flap takes tens of seconds for each round.
+
+## History and rare losses
+
+Comparing each sample with the same step of the full run showed [six systematic errors](bugs/forecast-interval-misses-small-losses.md), where I had expected noise. These are the 41 jobs without restarts from seed 2001; each row adds to the one before.
+
+| Change | Median error | Median half-width | Covered | Off by 2 outside the interval |
+| --- | --- | --- | --- | --- |
+| None | 12.5% | 39% | 35 | 2 |
+| Busy time for priors and warm-ups; outages remembered and replayed; scaled losses; steps measured again with twice the warm-up; the first step after a signalled fault; a score interval; the healthy steps' own variance | 6.1% | 20% | 35 | 0 |
+| A drawn length of the warm-up | 7.1% | 23% | 33 | 2 |
+| No measured step of another pattern; the faulty steps' own variance | 7.1% | 26% | 38 | 1 |
+
+The second row's changes were not measured one by one on this set. The third removes a bias that was plain in one job, where all 72 samples met a fault that half of the job's steps avoid, but the set cannot show it: two draws differ by more.
+
+The earlier replay of outages had gained nothing. This one puts them into the third and later steps at their own phase, where the link scan can find them as it does in the job.
+Limiting a replayed outage to half a timeout was wrong: it ended before the block that follows a computation.
+
+On 12 seeds of the job with lossy core links, the interval held the full run in 9 before and in 12 now. Its mean width went from 1.2 to 1.4 ms, for losses of about 0.9, so there the gain is the interval's shape and not precision.
+
+Not built: simulating a job whole if it has no more steps than `--samples`. It would be exact for the survey's jobs and do nothing for a month.
+What remains is state that lasts hundreds of steps, even without faults: with a periodic block, a fresh run's healthy step is up to 2 us shorter than the same step of a long one.

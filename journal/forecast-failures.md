@@ -37,4 +37,4 @@ With adaptive paths only the incidents that start while a plane has a fault for 
 [The manual](../docs/forecast.md#accuracy-and-cost) has the figures of new seeds.
 
 The slices cost time and memory: one forecast with drawn sizes took 3.0 s and 288 MiB, for 0.9 s and 74 MiB.
-Of the new seeds' 11 misses, two are off by a factor of 7 and 10, in jobs that lose 49 and 300 us in all. The five with restarts, off by 1% to 32%, were not traced.
+Of the new seeds' 11 misses, two are off by a factor of 7 and 10, in jobs that lose 49 and 300 us in all. The five with restarts had [two causes](bugs/forecast-miscounts-restarts.md).

@@ -42,3 +42,26 @@ Of the final runs above 500 MiB, 35 of 47 are within the range. The main job wit
 - Which writes get parity depends on the order in which they end. Two jobs with 63 peers and writes of 16 and 29 packets held almost none and about 6 rows a NIC; with jitter or a dead plane, similar ones held over 15.
 - The term for a fault's queues is needed by the main job, but a fit to the 120 jobs would drop it. It ignores whether the fault meets traffic, so short steps beside a later fault are up to twice too high.
 - The multiples are still fitted, so a new table in the engine needs a new survey.
+
+## The second fit
+
+The misses with real payloads went with [their parity's bytes](bugs/parity-of-real-payloads-memory.md), so "parity of addresses" above is now built for all but the first NICs.
+The survey then counted only peaks above 500 MiB, and ran every fifth job on two workers. About 250 runs, the cases of `EstimateTest`, the main job and 30 jobs outside the survey's families gave these causes:
+
+| Miss | Cause | Now |
+| --- | --- | --- |
+| All-reduce, 1.6 to 2.5 | All rounds counted as in flight at once | One round, and those that a late host posts together. Likewise one `window` |
+| Short steps, up to 2.1 | A fault counted although the traffic had ended | The share of the NICs that it can meet, in a job of one plain block and step |
+| REPS 0.54, ECMP 0.73, two planes 0.78 | Full stripes were assumed | A term for each further stripe; a single path uses one port |
+| A dead plane beside jitter, 0.74 | The loss burst shrank with the share of active NICs, but each NIC's pools keep their own peak | Each count has both sums |
+| Workers, down to 0.75 | Admitted as one process | Each has a model, and the leaves take 23% more |
+
+Of about 50 candidate terms, a least-squares fit without negative factors left 22. The spread of the ratio's logarithm stayed near 0.13 for every choice of the nonlinear constants, so those are round numbers.
+Terms for each connection or write, and for the width of a fault, got no weight. Counting four packet times in a flight, for one, raised the lowest ratio, at an MTU of 65,536, from 0.73 to 0.82.
+
+Blocks with `after` and the nodes of graphs still count as in flight together, which gave 1.3 and 1.5. A long incast in a small fabric is 0.6 of its 89 MiB.
+
+### The peak of small runs
+
+incast.toml with 16 MiB writes on 8 threads peaks at 146 to 166 MiB, for 102 in 0.4.0. Its resident size over time is the same in both until the simulation ends, at 98 MiB.
+The analysis of the packet logs then takes 70 MiB on four threads, and 0.15 s for 0.4. That is bounded by the logs' 16 MiB and `kMaxJoinThreadCount`, whatever the run's size, so it stays. On one thread the peaks are 89 and 81 MiB.
