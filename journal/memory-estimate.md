@@ -45,8 +45,8 @@ Of the final runs above 500 MiB, 35 of 47 are within the range. The main job wit
 
 ## The second fit
 
-The misses with real payloads went with [their parity's bytes](bugs/parity-of-real-payloads-memory.md), so "parity of addresses" above is now built for all but the first NICs.
-The survey then counted only peaks above 500 MiB, and ran every fifth job on two workers. About 250 runs, the cases of `EstimateTest`, the main job and 30 jobs outside the survey's families gave these causes:
+The fit had a build without [most of the parity's bytes](bugs/parity-of-real-payloads-memory.md), whose factor was then set from nine runs.
+The survey counted only peaks above 500 MiB, and ran every fifth job on two workers. About 250 runs, the cases of `EstimateTest`, the main job and 30 jobs outside the survey's families gave these causes:
 
 | Miss | Cause | Now |
 | --- | --- | --- |

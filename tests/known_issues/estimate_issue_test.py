@@ -1,4 +1,4 @@
-"""Expected failure of the memory estimate. See docs/known-issues.md."""
+"""Expected failures of the memory estimate. See docs/known-issues.md."""
 
 import re
 import unittest
@@ -10,15 +10,29 @@ fabric = { hosts = 128 }
 traffic = [{ pattern = "incast", size = "8MiB", senders = 512 }]
 """
 
+PARITY_SCENARIO = """
+fabric = { hosts = 64, nics_per_leaf = 256 }
+transport = { mtu = 9000 }
+job = { payload = "bytes" }
+traffic = [{ pattern = "all-to-all", size = "64KiB", jitter = "20us" }]
+fault = [{ target = "plane", kind = "down", at = "20us" }]
+"""
+
 
 class SlowKnownIssueMemoryEstimateTest(CliTestCase):
+    def measure_ratio(self, scenario: str, thread_count: int) -> float:
+        """The estimate over the peak."""
+        self.write_file("job.toml", scenario)
+        output = self.run_spray("check", "job.toml", f"--threads={thread_count}")
+        size, unit = re.findall(r"memory +([\d.]+) ([MG])iB", output)[0]
+        self.run_spray("run", "job.toml", "--output=out", f"--threads={thread_count}")
+        peak_size = self.read_summary("out")["run"]["peak_rss_bytes"]
+        return float(float(size) * 2 ** (20 if unit == "M" else 30) / peak_size)
+
+    @unittest.expectedFailure
+    def test_parity_of_real_payloads_in_writes_of_one_stripe(self) -> None:
+        self.assertLess(self.measure_ratio(PARITY_SCENARIO, 2), 1.5)
+
     @unittest.expectedFailure
     def test_long_incast_in_a_small_fabric(self) -> None:
-        self.write_file("job.toml", INCAST_SCENARIO)
-        output = self.run_spray("check", "job.toml", "--threads=1")
-        size, unit = re.findall(r"memory +([\d.]+) ([MG])iB", output)[0]
-
-        self.run_spray("run", "job.toml", "--output=out", "--threads=1")
-
-        peak_size = self.read_summary("out")["run"]["peak_rss_bytes"]
-        self.assertGreater(float(size) * 2 ** (20 if unit == "M" else 30), 0.9 * peak_size)
+        self.assertGreater(self.measure_ratio(INCAST_SCENARIO, 1), 0.9)

@@ -44,8 +44,8 @@ constexpr double kQueueBytesPerStripe = 4.3 * sizeof(transport::Stripe);
 // buffers that hold those keep their peak size.
 constexpr double kPayloadBytesPerPacket = 1.2 * (kLonePacketSize + sizeof(fabric::Attachment));
 constexpr double kPayloadBytesPerPeakPacket = 0.7 * kPayloadBytesPerPacket;
-// Real bytes are borrowed from the source, except those of a parity row and of its accumulator.
-constexpr double kPayloadsPerParityRow = 1.8;
+// Real bytes are borrowed from the source, except those of a parity row's accumulator.
+constexpr double kPayloadsPerParityRow = 1.1;
 // For each further stripe that short writes add in a round trip, at both ends.
 constexpr double kBytesPerShortStripe = 4.7 * kLonePacketSize + sizeof(transport::SentStripe);
 // For each packet that a leaf sends and receives in HardwareConfig::get_max_round_trip_delay.

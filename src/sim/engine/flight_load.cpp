@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "sim/engine/round.hpp"
-#include "sim/nic/payload_parity.hpp"
 #include "transport/parity/parity_code.hpp"
 
 namespace spray::engine {
@@ -217,8 +216,7 @@ FlightLoad estimate_flight_load(const Model& model, std::uint32_t leaf) {
     flight.long_share += writes.load.packet_count *
                          std::min(1.0, writes.duration / (kLongRoundTripCount * round_trip));
     flight.exposed_share += writes.exposed_packet_count;
-    if (model.environment.profile.sends_parity &&
-        nic < nic::count_byte_parity_nics(model.scenario.transport.mtu)) {
+    if (model.environment.profile.sends_parity) {
       flight.parity_row_count += estimate_parity_row_count(model, writes);
     }
   }

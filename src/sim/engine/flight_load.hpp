@@ -21,7 +21,7 @@ struct FlightLoad {
   double queued_share = 0.0;      // Of the packets: those of NICs that send for a whole round trip.
   double long_share = 0.0;        // The same for long enough to reach the queues' full depth.
   double exposed_share = 0.0;     // Of the packets: those of NICs that a fault can meet.
-  double parity_row_count = 0.0;  // Of the open blocks whose rows hold real bytes.
+  double parity_row_count = 0.0;  // Of the blocks that the active NICs have open.
 };
 
 FlightLoad estimate_flight_load(const Model& model, std::uint32_t leaf);

@@ -310,8 +310,8 @@ void ClientEndpoint::handle_packet(transport::PacketHeader header, transport::Me
     place_payload(header, *placement, payload);
   }
   if (transport::is_decoder_input(header, member, placement.has_value())) {
-    decode_payload_parity(endpoint_, header, member, payload, /*encodes_bytes=*/true,
-                          environment_->profile.config.mtu, now, place_payload);
+    decode_payload_parity(endpoint_, header, member, payload, environment_->profile.config.mtu, now,
+                          place_payload);
   }
   drain_completions();
 }

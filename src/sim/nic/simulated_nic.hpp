@@ -285,26 +285,22 @@ class BasicSimulatedNic {
                                            : &endpoint_.get_member_labels();
   }
 
-  // The payload of one member of a stripe that this NIC sends. Valid until the next call.
+  // The payload of one member of a stripe that this NIC sends. Valid until the next call. The
+  // workload's source never changes, so its parity rows are computed only at their delivery: until
+  // then, any bytes of that size stand for them and take no memory.
   [[nodiscard]] std::span<const std::byte> read_payload(const transport::Stripe& stripe,
                                                         std::uint32_t member_index) const {
+    const bool is_client_payload = is_client_packet(stripe.header) && has_real_payload(stripe);
     const auto read_source = [&](std::uint64_t offset, std::uint32_t size) {
       const std::uint64_t address = stripe.source_address + offset;
-      return is_client_packet(stripe.header) && has_real_payload(stripe)
-                 ? client_->read_payload(address, size)
-                 : workload::read_source_memory(address, size);
+      return is_client_payload ? client_->read_payload(address, size)
+                               : workload::read_source_memory(address, size);
     };
-    const std::uint32_t size = transport::get_payload_size(stripe.header, member_index, get_mtu());
-    if (!transport::is_parity(stripe.header) || !encodes_bytes(stripe.header)) [[likely]] {
-      return read_source(std::uint64_t{member_index} * get_mtu(), size);
+    if (transport::is_parity(stripe.header) && is_client_payload) [[unlikely]] {
+      return compute_parity_row(stripe.header, member_index, get_mtu(), read_source);
     }
-    thread_local std::vector<std::byte> row;
-    row.assign(size, std::byte{0});
-    transport::visit_parity_row(stripe.header, member_index, get_mtu(),
-                                [&](std::uint64_t offset, std::uint32_t packet_size) {
-                                  transport::add_payload(row, read_source(offset, packet_size));
-                                });
-    return row;
+    return read_source(std::uint64_t{member_index} * get_mtu(),
+                       transport::get_payload_size(stripe.header, member_index, get_mtu()));
   }
 
   // The earliest timer of the NIC's endpoints. kNever while the host is paused or crashed.
@@ -504,16 +500,19 @@ class BasicSimulatedNic {
     }
   }
 
-  // Whether the rows of the packet's parity block are the XOR of its real payloads.
-  [[nodiscard]] bool encodes_bytes(const transport::PacketHeader& header) const {
-    return is_client_packet(header) || header.destination < count_byte_parity_nics(get_mtu());
-  }
-
   [[gnu::noinline]] void decode_parity(const transport::PacketHeader& header,
-                                       transport::Member member, const workload::Payload& payload,
+                                       transport::Member member, workload::Payload payload,
                                        Picoseconds now) {
+    if (transport::is_parity(header) && (payload.source_address & workload::kRealPayloadBit) != 0) {
+      const std::uint64_t address =
+          payload.source_address - std::uint64_t{member.index} * get_mtu();
+      payload.bytes = compute_parity_row(
+          header, member.index, get_mtu(), [&](std::uint64_t offset, std::uint32_t size) {
+            return workload::read_source_memory(address + offset, size);
+          });
+    }
     decode_payload_parity(
-        endpoint_, header, member, payload, encodes_bytes(header), get_mtu(), now,
+        endpoint_, header, member, payload, get_mtu(), now,
         [&](const transport::PacketHeader& repaired, transport::Placement placement,
             const workload::Payload& content) {
           place_payload(repaired, {0, member.plane, member.marks}, placement, content, now);

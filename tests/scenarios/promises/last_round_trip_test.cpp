@@ -15,25 +15,6 @@ Picoseconds find_slowest_write(const fuzz::RunRecord& record) {
   return slowest_time;
 }
 
-// With this MTU, the rows to all but 16 of the 64 NICs encode addresses.
-TEST(LastRoundTripTest, ParityRestoresRealPayloadsBeyondTheLimitOfItsMemory) {
-  constexpr std::string_view kScenario = R"(
-    fabric = { hosts = 8, nics_per_leaf = 8, port_buffer = "1MiB" }
-    transport = { mtu = 32768 }
-    job = { steps = 4, payload = "bytes" }
-    traffic = [{ pattern = "permutation", size = 2000003 }]
-    fault = [{ target = "plane", kind = "drop", probability = 0.01, silent = true }])";
-  const fuzz::RunRecord record = fuzz::record_run(parse_scenario(kScenario));
-  const fuzz::RunRecord synthetic =
-      fuzz::record_run(parse_scenario(kScenario, {"job.payload=synthetic"}));
-  const fuzz::RunRecord baseline =
-      fuzz::record_run(parse_scenario(kScenario, {"transport.tail_parity=false"}));
-
-  EXPECT_EQ(record.totals.digest, synthetic.totals.digest);
-  EXPECT_LT(record.totals.counters.retransmitted_packets,
-            baseline.totals.counters.retransmitted_packets / 2);
-}
-
 TEST(LastRoundTripTest, ParityRestoresTheBytesOfCorruptAndLostPackets) {
   constexpr std::string_view kScenario = R"(
     fabric = { hosts = 4, nics_per_leaf = 8 }

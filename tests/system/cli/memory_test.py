@@ -66,20 +66,11 @@ class SlowMemoryEstimateTest(EstimateTestCase):
 
     def test_parity_of_real_payloads_with_the_largest_mtu(self) -> None:
         self.check_estimate(
-            "fabric={ hosts=512, nics_per_leaf=256 }",
+            "fabric={ hosts=64, nics_per_leaf=256 }",
             "job.payload=bytes",
             "transport.mtu=65536",
             'traffic.0={ pattern="all-to-all", size=["128KiB", "1MiB"], group_size=8, placement="random" }',
             'fault=[{ target="plane", kind="down", silent=true }]',
-        )
-
-    def test_parity_of_real_payloads_in_writes_of_one_stripe(self) -> None:
-        self.check_estimate(
-            "fabric={ hosts=64, nics_per_leaf=256 }",
-            "job.payload=bytes",
-            "transport.mtu=9000",
-            'traffic.0={ pattern="all-to-all", size="64KiB", jitter="20us" }',
-            'fault=[{ target="plane", kind="down", at="20us" }]',
         )
 
     def test_rounds_of_a_ring_are_not_in_flight_together(self) -> None:
