@@ -74,7 +74,7 @@ void LeafEvidence::merge(const LeafEvidence& other) {
   ports.merge(other.ports);
   traffic.resize(std::max(traffic.size(), other.traffic.size()));
   for (std::size_t index = 0; index < other.traffic.size(); ++index) {
-    traffic[index].merge(other.traffic[index]);
+    traffic[index] += other.traffic[index];
   }
 }
 

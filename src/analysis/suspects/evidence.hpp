@@ -86,17 +86,6 @@ struct PacketLog {
   }
 };
 
-// Data packets that the NICs of a leaf sent or received on one link, estimated from a sample.
-struct LinkTraffic {
-  std::uint64_t packet_count = 0;
-  std::uint64_t marked_count = 0;  // Received with an ECN mark, or trimmed.
-
-  void merge(const LinkTraffic& other) {
-    packet_count += other.packet_count;
-    marked_count += other.marked_count;
-  }
-};
-
 // What the transports report about any of their packets, logged or not.
 enum class EventKind : std::uint8_t {
   kLost,          // The sender declared a data packet lost.
@@ -138,8 +127,9 @@ struct LeafEvidence {
   Picoseconds end_time{0};  // No later arrival is in the logs.
   std::array<EventSample, kEventKindCount> events;
   metrics::HashedTable<PortKey, PortEvents> ports;
-  std::vector<LinkTraffic> traffic;  // By link, then plane.
-  CongestionLog congestion;          // Of one step. append_step_evidence consumes it.
+  // By link, then plane: the data packets that its NICs sent or received, estimated from a sample.
+  std::vector<std::uint64_t> traffic;
+  CongestionLog congestion;  // Of one step. append_step_evidence consumes it.
 
   // Takes the evidence of the next step.
   void merge(const LeafEvidence& other);

@@ -104,11 +104,10 @@ std::uint32_t EvidenceCollector::get_uplink_index(std::uint32_t label) const {
       link_count_ - 1);
 }
 
-void EvidenceCollector::count_traffic(NicId nic, NicId peer, std::uint16_t label, PlaneMask planes,
-                                      bool is_marked) {
+void EvidenceCollector::count_traffic(NicId nic, NicId peer, std::uint16_t label,
+                                      PlaneMask planes) {
   constexpr std::size_t kMaxPendingCount = 256;
-  pending_counts_.push_back(
-      {nic, peer, planes, label, counting_period_, is_marked ? counting_period_ : std::uint8_t{0}});
+  pending_counts_.push_back({nic, peer, planes, label, counting_period_});
   if (pending_counts_.size() == kMaxPendingCount) {
     apply_pending_counts();
   }
@@ -133,10 +132,10 @@ void EvidenceCollector::apply_pending_counts() {
       }
     }
   };
-  visit_counters([](const LinkTraffic& traffic, const PendingCount&) { prefetch_line(&traffic); });
-  visit_counters([](LinkTraffic& traffic, const PendingCount& count) {
-    traffic.merge({count.packet_count, count.marked_count});
-  });
+  visit_counters(
+      [](const std::uint64_t& traffic, const PendingCount&) { prefetch_line(&traffic); });
+  visit_counters(
+      [](std::uint64_t& traffic, const PendingCount& count) { traffic += count.packet_count; });
   pending_counts_.clear();
 }
 
@@ -144,8 +143,7 @@ void EvidenceCollector::apply_pending_counts() {
     const transport::PacketHeader& header, const Picoseconds* end_times) {
   const bool is_data = transport::is_data_class(header);
   if (is_data) {
-    count_traffic(header.source, header.destination, header.label, header.plane_mask,
-                  /*is_marked=*/false);
+    count_traffic(header.source, header.destination, header.label, header.plane_mask);
   }
   PacketLog& log = get_log(header);
   const std::uint64_t hash = hash_stripe(header);
@@ -182,9 +180,7 @@ void EvidenceCollector::apply_pending_counts() {
 [[gnu::noinline]] void EvidenceCollector::record_sampled_arrival(
     const transport::PacketHeader& header, transport::Member member, Picoseconds time) {
   if (transport::is_data_class(header)) {
-    count_traffic(
-        header.destination, header.source, header.label, PlaneMask{1} << member.plane,
-        (member.marks & (transport::PacketMarks::kEcn | transport::PacketMarks::kTrimmed)) != 0);
+    count_traffic(header.destination, header.source, header.label, PlaneMask{1} << member.plane);
   }
   PacketLog& log = get_log(header);
   if (const std::uint64_t hash = hash_stripe(header); hash < log.threshold) {

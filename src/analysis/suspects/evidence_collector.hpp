@@ -81,8 +81,7 @@ class EvidenceCollector {
     NicId peer;
     PlaneMask planes;
     std::uint16_t label;
-    std::uint8_t packet_count;
-    std::uint8_t marked_count;
+    std::uint16_t packet_count;
   };
 
   // Below PacketLog::kHashCount.
@@ -109,8 +108,8 @@ class EvidenceCollector {
   void record_sampled_arrival(const transport::PacketHeader& header, transport::Member member,
                               Picoseconds time);
   void record_congestion(const transport::PacketHeader& header, Picoseconds time);
-  // Adds `traffic` to the links of this leaf on the route between its `nic` and `peer`.
-  void count_traffic(NicId nic, NicId peer, std::uint16_t label, PlaneMask planes, bool is_marked);
+  // Adds a sampled stripe to the links of this leaf on the route between its `nic` and `peer`.
+  void count_traffic(NicId nic, NicId peer, std::uint16_t label, PlaneMask planes);
   void apply_pending_counts();
   void limit_log_size(PacketLog& log);
   [[nodiscard]] PacketLog& get_log(const transport::PacketHeader& header);

@@ -12,11 +12,11 @@ LinkCounters::LinkCounters(const Scenario& scenario, const ComponentIndex& compo
   const std::uint32_t plane_count = scenario.fabric.plane_count;
   for (const auto& [leaf, leaf_evidence] : evidence) {
     for (std::size_t index = 0; index < leaf_evidence.traffic.size(); ++index) {
-      const LinkTraffic& traffic = leaf_evidence.traffic[index];
+      const auto packet_count = static_cast<double>(leaf_evidence.traffic[index]);
       const auto plane = static_cast<std::uint32_t>(index % plane_count);
       const auto add_traffic = [&](SiteId site, double share) {
         for (const ComponentId id : {components.get_id(site), components.get_id(site, plane)}) {
-          packet_counts_[id] += share * static_cast<double>(traffic.packet_count);
+          packet_counts_[id] += share * packet_count;
         }
       };
       components.visit_containing_sites(components.get_link_site(leaf, index / plane_count),
