@@ -394,7 +394,8 @@ Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
   // A slow link can still carry its load. Bursts make only a few packets late in one plane alone.
   const bool is_often_late = signal == Signal::kReportedLate && load < kMinExcessLoad &&
                              hypothesis.probability >= kMinSlowLinkProbability &&
-                             hypothesis.events.size() >= kMinSlowLinkEventCount;
+                             hypothesis.events.size() >= kMinSlowLinkEventCount &&
+                             !has_one_destination(table, hypothesis);
   return load <= kMaxDoubtfulLoad || is_often_late ? Cause::kUndecided : Cause::kCongestion;
 }
 
