@@ -9,8 +9,11 @@ namespace {
 
 constexpr std::size_t kMaxRouteCheckCount = 4;
 
-// The other replies may follow the latest one by its round trip over this.
-constexpr std::int64_t kReplyMarginDivisor = 2;
+// The time by which the other replies may follow one of `rtt`, where `base_rtt` is the configured
+// one. Undeclared latency can make another route half as long again, but less if this one is long.
+Picoseconds compute_reply_margin(Picoseconds rtt, Picoseconds base_rtt) {
+  return std::clamp(std::min(3 * (rtt - base_rtt), base_rtt * 3 / 4), rtt / 4, rtt / 2);
+}
 
 }  // namespace
 
@@ -88,14 +91,16 @@ void Sender::handle_route_check_reply(const Profile& profile, const PacketHeader
   }
   check->unanswered_planes &= ~(PlaneMask{1} << plane);
   check->preferred_planes |= PlaneMask{1} << plane;
+  const Picoseconds rtt = now - check->send_time;
+  const Picoseconds base_rtt =
+      profile.get_base_round_trip(profile.topology->get_distance(reply.source, reply.destination));
   check->due_time =
-      check->unanswered_planes == 0 ? kNever : now + (now - check->send_time) / kReplyMarginDivisor;
+      check->unanswered_planes == 0 ? kNever : now + compute_reply_margin(rtt, base_rtt);
   update_probe_time();
   // The probe has measured the round trip that defer_row had to guess.
   if (const auto [stripe_id, generation] = check->stripes[0];
       deferred_row_.due_time != kNever && deferred_row_.stripe_id == stripe_id &&
       deferred_row_.generation == generation) {
-    const Picoseconds rtt = now - check->send_time;
     deferred_row_.due_time = std::min(
         deferred_row_.due_time,
         now + std::max(rtt / 2,
@@ -182,8 +187,8 @@ void Sender::declare_route_losses(NicContext& nic, PathHealth& health, RouteChec
                                       /*is_route_loss=*/true, scheduler_.get_backlog(index), now});
     });
     record_checked_loss(*nic.profile, check, stripe, members);
-    // The packets have used none of their grant at the receiver.
-    if (!connection.writes.has_unsent_packets() && stripe.slot_age.bits == 0) {
+    // The packets have used none of their grant, and their ACK must renew it, as a query's would.
+    if (stripe.slot_age.bits == 0) {
       recovery_.set_slot_time(stripe_id, now);
     }
     schedule_connection(index);
