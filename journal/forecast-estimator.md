@@ -152,6 +152,9 @@ The second row's changes were not measured one by one on this set. The third rem
 The earlier replay of outages had gained nothing. This one puts them into the third and later steps at their own phase, where the link scan can find them as it does in the job.
 Limiting a replayed outage to half a timeout was wrong: it ended before the block that follows a computation.
 
+At first every sample after an outage had the four steps of warm-up that a replay needs. With `--samples 100` that left 11 samples for about 19: on 16 seeds of `accuracy.py` from 8001 the median error rose from 12% to 15%, and 13 were covered, for 15.
+With the minimum only for `remembered` steps, they gave 10% and 16.
+
 On 12 seeds of the job with lossy core links, the interval held the full run in 9 before and in 12 now. Its mean width went from 1.2 to 1.4 ms, for losses of about 0.9, so there the gain is the interval's shape and not precision.
 
 Not built: simulating a job whole if it has no more steps than `--samples`. It would be exact for the survey's jobs and do nothing for a month.

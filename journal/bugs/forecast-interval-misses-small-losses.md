@@ -19,7 +19,7 @@ With lossy core links the interval ended at 506 us, for a loss of 1,031. Of 41 d
 
 Each of these, as [the method](../../src/forecast/README.md) now describes. [The estimator's entry](../forecast-estimator.md#history-and-rare-losses) has the measurements.
 
-Cost: a sample that replays outages has at least four steps of warm-up, for two.
+Cost: the sample of a step that only remembers an outage has at least four steps of warm-up, for two.
 
 ## Test
 

@@ -299,7 +299,9 @@ std::optional<Sample> Strata::make_next_sample(std::size_t index) const {
   const bool is_long =
       busy_shares_.at(last.kind.pattern) * last.ideal_time >
       kLongStepRoundTripCount * job_->get_scenario().fabric.get_unloaded_round_trip();
-  const bool replays_outages = !stratum.is_control && !is_long && !candidate->outages.empty();
+  // Other samples replay outages once their warm-up has grown, as their own faults cost more.
+  const bool replays_outages = !stratum.is_control && !is_long && !candidate->outages.empty() &&
+                               last.kind.event == StepEvent::kRemembered;
   std::size_t warm_up_count = std::max(count_warm_up_steps() - (is_long ? 1 : 0),
                                        replays_outages ? kMinOutageWarmUpCount : 0);
   const std::size_t max_measured_count = std::max(
