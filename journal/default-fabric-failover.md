@@ -11,16 +11,16 @@ Runs that miss, on seeds that chose nothing. No write failed. A small job has 32
 | Traffic | Runs | Before | After | Mean slowdown |
 | --- | ---: | ---: | ---: | --- |
 | Rings of one or several rounds, and skewed all-to-alls | 189 | 0 | 0 | Unchanged |
-| Equal all-to-alls | 63 | 2 | 2 | 1.0116 to 1.0124 |
-| ... beside a ring ([fix](bugs/ring-lags-beside-all-to-all.md)) | 63 | 10 | 3 | 1.0117 to 1.0123 |
+| Equal all-to-alls | 63 | 2 | 2 | 1.0116 to 1.0119 |
+| ... beside a ring ([fix](bugs/ring-lags-beside-all-to-all.md)) | 63 | 10 | 5 | 1.0117 to 1.0119 |
 | Equal pairwise exchanges ([fix](pairwise-schedule.md)) | 63 | 13 | 1 | 1.051 to 1.044 |
-| Uneven all-to-alls | 63 | 7 | 7 | 1.0116 to 1.0119 |
-| Windows of 1 to 8, half of them with uneven sizes | 63 | 20 | 19 | 1.113 to 1.115 |
-| All small jobs (seeds 9000 to 9503) | 504 | 52 | 32 | 1.0291 to 1.0286 |
-| Large equal all-to-alls ([fix](bugs/late-senders-end-in-bursts.md)); one of these runs prompted its last change | 20 | 2 | 0 | 1.0101 to 1.0102 |
+| Uneven all-to-alls | 63 | 7 | 7 | 1.0116 to 1.0117 |
+| Windows of 1 to 8, half of them with uneven sizes | 63 | 20 | 20 | 1.113 to 1.118 |
+| All small jobs (seeds 9000 to 9503) | 504 | 52 | 35 | 1.0291 to 1.0288 |
+| Large equal all-to-alls ([fix](bugs/late-senders-end-in-bursts.md)); one of these runs prompted a change | 20 | 2 | 0 | 1.0101 to 1.0102 |
 | Large uneven all-to-alls | 20 | 12 | 12 | 1.0117 to 1.0126 |
 
-Before that last change, seeds 5000 to 5503 went from 60 misses to 24, and 160 small jobs on typical hardware from 50 to 44. The main job with 512 hosts takes 6,321 us instead of 6,322.
+With short last turns in short rounds too, the 504 had 32 misses, but a small job beside a dead leaf took 1.2% longer. With those and with short turns at a NIC that is late alone, seeds 5000 to 5503 went from 60 misses to 24, and 160 small jobs on typical hardware from 50 to 44. The main job with 512 hosts takes 6,321 us instead of 6,322.
 
 In 156 other pairwise exchanges, beside loss, flaps or slow links, with pods or with entropy labels, each class takes 0.97 to 1.01 of its earlier time, and single runs 0.83 to 1.15.
 
