@@ -27,8 +27,11 @@ Misses in the hardest family (up to 40 kB, a dead port, other traffic), on the s
 ## What failed
 
 - **The next plane as the second one.** All retransmissions for one dead plane then took one port, and waited 17 us in its second class.
-- **A quarter of a round trip.** With typical hardware, 14% of healthy lone packets were sent twice. With half, about 1% are.
+- **A quarter of a round trip.** With typical hardware, 14% of healthy lone packets were sent twice. With half, about 1% were, but tiny writes beside a busy fabric took 3.02 times their fair share.
+  A margin between the two, by the reply's excess over the configured round trip, took 200 unseen seeds from 12 misses to 5. An independent test then counted 2.6%.
 - **Preferring the answered planes without end.** If all routes of that plane were retired, the path policy waited for another, and the NIC never sent again. The oracle's congested scenario found it.
+- **Leaving the retransmission to the grant, if the write had unsent packets.** No query renewed a very low grant any more, and two writes of one run stalled for 1 ms.
+- **Answering behind a slow port.** A receiver that transmits at 100 Mbit/s sent four headers a write, and its incast took 1,080 us for 710. Without the replies and the second ACK it takes 800.
 - **Expediting every short retransmission without trimming.** The second class has no ECN marks, so its drops looked like a fault's: suspects.csv named six components in a healthy incast.
 - **Expediting every checked retransmission without trimming.** Pure incasts took 1.07 times as long, at worst 1.6: the second class holds less than the data class, which stayed empty. With half of them, and no preferred plane, 0.995.
   With none, first writes before large ones stay at 4.2 times their fair share.
@@ -37,3 +40,6 @@ Misses in the hardest family (up to 40 kB, a dead port, other traffic), on the s
 
 A port that fails after the probes have passed. A write that is trimmed first, and whose retransmission meets that failure, needs two round trips and a loss timer: 4.0 times the fair share.
 Entropy labels can also put a lone packet behind a 25 us queue of other traffic on one spine, which its probes pass.
+
+A plane whose round trip is a quarter to a half longer than the others' reads as dead, in every step: 12.5% of a 128 KiB permutation is sent twice if one plane's links are 1 us longer (found by an independent test).
+A first write cannot tell the two apart within three round trips. Later ones could, if the NIC remembered its late replies; that is not built.
