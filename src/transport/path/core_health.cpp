@@ -69,7 +69,13 @@ void CoreHealth::retire_core(const Profile& profile, const Route& route, std::ui
   const std::uint64_t key = make_core_key(route, plane);
   std::erase_if(entries_,
                 [&](const Entry& entry) { return entry.expiry_time <= now || entry.key == key; });
-  const Picoseconds end_time = now + std::max(duration, compute_core_hold_time(profile, 0));
+  // The step follows the scan within this time, unless it is irregular. No notice reports a repair,
+  // so data tests the core again after a first hold time, as it would after its own losses.
+  constexpr std::int64_t kMaxLeadRoundTripCount = 64;
+  const Picoseconds hold_time = compute_core_hold_time(profile, 0);
+  const Picoseconds end_time =
+      now +
+      std::clamp(duration, hold_time, hold_time + kMaxLeadRoundTripCount * profile.round_trip);
   // With a `hold_count` of 2, neither a dead port nor a late packet cancels it.
   insert_entry({.key = key, .hold_end_time = end_time, .expiry_time = end_time, .hold_count = 2});
 }
@@ -104,7 +110,9 @@ PlaneMask CoreHealth::find_retired_planes(const Route& route, Picoseconds now) c
 PlaneMask CoreHealth::find_suspect_planes(const Route& route) const {
   PlaneMask planes = 0;
   for (const Entry& entry : find_entries(make_core_key(route, 0), kFieldWidth)) {
-    planes |= PlaneMask{1} << get_key_plane(entry.key);
+    // An entry of retire_core has lost no packet, and has no effect after its hold time.
+    planes |=
+        entry.expiry_time != entry.hold_end_time ? PlaneMask{1} << get_key_plane(entry.key) : 0;
   }
   return planes;
 }

@@ -6,8 +6,8 @@ namespace spray::transport {
 
 PlaneMask PathHealth::find_retired_cores(const NicContext& nic, const CoreHealth::Route& route,
                                          bool avoids_suspects, Picoseconds now) const {
-  return (avoids_suspects ? cores_.find_suspect_planes(route)
-                          : cores_.find_retired_planes(route, now)) |
+  return (avoids_suspects ? cores_.find_suspect_planes(route) : 0) |
+         cores_.find_retired_planes(route, now) |
          drains_.find_cores(nic.profile->topology->get_pod(nic.location.leaf), route.pod,
                             route.spine, route.core_code - 1);
 }
@@ -107,7 +107,6 @@ void PathHealth::run_core_scan(NicContext& nic, Picoseconds now) {
   }
 }
 
-// No notice reports a repair: the core is retired until the next scan, which has to renew that.
 void PathHealth::handle_core_notice(NicContext& nic, const LinkFields& notice, Picoseconds now) {
   const Profile& profile = *nic.profile;
   const RouteLabelFormat& format = profile.label_format;

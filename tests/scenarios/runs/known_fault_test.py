@@ -64,6 +64,30 @@ fault = [{ target = "core", core = 0, count = "all", kind = "down", at = "750ms"
         self.assertLess(times[4], 1.05 * times[2])
 
 
+class RepairedCoreTest(CliTestCase):
+    def measure_step_times(self, spine_count: int, size: str, second_fault: str = "") -> list[int]:
+        """Core 0 is dead at the scan before step 3, and is repaired just before that step."""
+        self.write_file("job.toml", f"""
+fabric = {{ hosts = 8, nics_per_host = 1, nics_per_leaf = 2, planes = 1, spines = {spine_count}, pods = 2, cores = 2 }}
+job = {{ steps = 4 }}
+traffic = [{{ pattern = "ring", size = "{size}", group_size = 2, placement = "strided" }}]
+fault = [{{ target = "core", spine = 0, core = 0, kind = "down", at = "750ms", duration = "149950us" }}, {second_fault}]
+""")
+        self.compute_digest("job.toml")
+        summary = self.read_summary("last")
+        self.assertEqual(summary["writes"]["failed"], 0)
+        return [step["slowest_ns"] for step in summary["steps"]]
+
+    def test_core_returns_within_the_step(self) -> None:
+        times = self.measure_step_times(2, "50MB")
+        self.assertLess(times[3], 1.1 * times[2])
+
+    def test_core_replaces_a_sibling_that_fails(self) -> None:
+        fault = '{ target = "core", spine = 0, core = 1, kind = "down", at = "900200us" }'
+        times = self.measure_step_times(1, "12MB", fault)
+        self.assertLess(times[3], 3 * times[2])
+
+
 class RetiredPlaneTest(CliTestCase):
     def test_paced_retransmission_does_not_wait_for_a_plane_that_it_avoids(self) -> None:
         self.write_file("job.toml", """
