@@ -12,7 +12,9 @@ The monitor listed the threads once, before it read their states. A thread that 
 
 ## Fix
 
-A scan that finds every thread waiting lists them again, and counts a changed list as running.
+A scan that finds every thread waiting lists them again, and reads the new ones.
+
+The first fix counted any changed list as running. An independent test stalled the clock with it: beside 100 idle threads and a new one each millisecond, 50 round trips took over 20 s instead of 0.8.
 
 ## Test
 

@@ -31,13 +31,16 @@ std::uint64_t compute_directory_id(const std::filesystem::path& directory) {
   return compute_checksum(serialize_values(path.filename().string()));
 }
 
+std::size_t RecordSurvey::Run::count_unlocked_voters() const {
+  return static_cast<std::size_t>(std::ranges::count_if(voter_locks, [&](const auto& entry) {
+    return !entry.second && std::ranges::binary_search(get_newest().voter_ids, entry.first);
+  }));
+}
+
 // A lock shows a worker, not its coordinator. That cannot continue once most voters have left it.
 bool RecordSurvey::Run::is_live_elsewhere() const {
-  const std::vector<std::uint64_t>& voter_ids = get_newest().voter_ids;
-  const auto unlocked_count = std::ranges::count_if(voter_locks, [&](const auto& entry) {
-    return !entry.second && std::ranges::binary_search(voter_ids, entry.first);
-  });
-  return waiting_worker_ids.empty() && 2 * unlocked_count <= std::ssize(voter_ids) &&
+  return waiting_worker_ids.empty() &&
+         2 * count_unlocked_voters() <= get_newest().voter_ids.size() &&
          std::ranges::any_of(voter_locks, [](const auto& entry) { return entry.second; });
 }
 
@@ -124,6 +127,11 @@ bool RecordSurvey::is_concurrent(const Run& run) const {
          (!run.has_own_address && std::ranges::any_of(run.neighbor_keys, is_concurrent_neighbor));
 }
 
+// The remaining workers of a run that some have left may be on their way to this coordinator.
+bool RecordSurvey::is_known_concurrent(const Run& run) const {
+  return is_concurrent(run) && !(run.is_live_elsewhere() && run.count_unlocked_voters() != 0);
+}
+
 std::vector<RecordKey> RecordSurvey::list_superseding_keys(const RecordKey& key) const {
   std::vector<RecordKey> keys;
   for (const auto& [other_key, run] : runs_) {
@@ -165,7 +173,7 @@ std::vector<RecordKey> RecordSurvey::list_unfinished_keys() const {
 std::vector<RecordKey> RecordSurvey::list_concurrent_keys() const {
   std::vector<RecordKey> keys;
   for (const auto& [key, run] : runs_) {
-    if (run.is_match() && is_concurrent(run)) {
+    if (run.is_match() && is_known_concurrent(run)) {
       keys.push_back(key);
     }
   }
@@ -176,7 +184,8 @@ std::vector<RecordKey> RecordSurvey::list_concurrent_keys() const {
 std::vector<RecordKey> RecordSurvey::list_unresolved_keys(std::uint64_t start_epoch) const {
   std::vector<RecordKey> keys;
   for (const auto& [key, run] : runs_) {
-    if (!run.has_own_address && run.get_newest().start_epoch < start_epoch && !is_concurrent(run)) {
+    if (!run.has_own_address && run.get_newest().start_epoch < start_epoch &&
+        !is_known_concurrent(run)) {
       keys.push_back(key);
     }
   }

@@ -109,10 +109,12 @@ class RecordSurvey {
     [[nodiscard]] bool is_match() const {
       return has_directory_name || !waiting_worker_ids.empty();
     }
+    [[nodiscard]] std::size_t count_unlocked_voters() const;
     [[nodiscard]] bool is_live_elsewhere() const;
   };
 
   [[nodiscard]] bool is_concurrent(const Run& run) const;
+  [[nodiscard]] bool is_known_concurrent(const Run& run) const;
   [[nodiscard]] bool is_superseded(const Run& run) const;
 
   RecordQuery query_;

@@ -247,6 +247,12 @@ struct EndRun {
 // From a sweep, in answer to every JoinRequest. A Welcome follows when a run needs the worker.
 struct AwaitRun {
   Liveness liveness;
+  WorkerDescription description{};  // As in a Welcome.
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(liveness, description);
+  }
 };
 
 // From a sweep: the worker keeps its images, closes the connection and joins again.

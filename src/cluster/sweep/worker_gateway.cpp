@@ -81,14 +81,15 @@ void WorkerGateway::add_worker(ConnectedWorker worker) {
   constexpr std::uint64_t kCoordinatorMemorySize = std::uint64_t{1} << 30;
   static const std::uint64_t machine_id = cluster::get_machine_id();
   cluster::WorkerDescription& description = worker.request.worker;
+  for (const auto& [other_id, other] : workers_) {
+    cluster::inherit_memory_sizes(description, other.full_description);
+  }
+  worker.full_description = description;
   if (description.machine_id == machine_id) {
     description.memory_size -= std::min(kCoordinatorMemorySize, description.memory_size / 2);
     for (MemoryGroup& group : description.memory_groups) {
       group.available_size -= std::min(kCoordinatorMemorySize, group.available_size / 2);
     }
-  }
-  for (const auto& [other_id, other] : workers_) {
-    cluster::inherit_memory_sizes(description, other.request.worker);
   }
   const WorkerId id = description.id;
   if (recall_timeouts_.erase(id) != 0) {
@@ -98,7 +99,8 @@ void WorkerGateway::add_worker(ConnectedWorker worker) {
   }
   const ConnectedWorker& added_worker = workers_[id] = std::move(worker);
   added_worker.connection->set_liveness(cluster::compute_coordinator_liveness(liveness_));
-  send_order(id, cluster::AwaitRun{{liveness_.keepalive_interval, 2 * liveness_.timeout}});
+  send_order(id, cluster::AwaitRun{{liveness_.keepalive_interval, 2 * liveness_.timeout},
+                                   added_worker.full_description});
   handlers_.handle_join(added_worker.request);
   if (dismissal_) {
     send_order(id, *dismissal_);

@@ -57,6 +57,7 @@ class WorkerGateway {
     cluster::ChannelPointer connection;
     std::shared_ptr<LeasedChannel> leased_channel;
     ActiveRun* run = nullptr;
+    cluster::WorkerDescription full_description{};  // Without the reserve for the coordinators.
   };
 
   void accept_channel(const cluster::ChannelPointer& connection, const cluster::Bytes& message);

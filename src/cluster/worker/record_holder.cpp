@@ -50,11 +50,20 @@ std::vector<RecordCopy> RecordHolder::offer_records() const {
     copy_indices[{key, record.version, RecordSource::kDisk}] = copies.size();
     copies.push_back({record, RecordSource::kMemory});
   }
-  for (RecordFile& file : store_.read_files()) {
+  std::vector<RecordFile> files = store_.read_files();
+  // Workers with fewer addresses belong to another run, unless one of them has left it.
+  std::set<RecordKey> own_keys;
+  for (const RecordFile& file : files) {
+    if (file.state.join_checksum == join_checksum_ || !file.is_locked) {
+      own_keys.insert(file.state.record.key);
+    }
+  }
+  for (RecordFile& file : files) {
     ReplicatedRecord& record = file.state.record;
     const std::uint64_t checksum = file.state.join_checksum;  // 0.4.0 stored none.
     RecordSource source = RecordSource::kDisk;
-    if (checksum != 0 && !contained_checksums_.contains(checksum)) {
+    if (checksum != 0 &&
+        !(contained_checksums_.contains(checksum) && own_keys.contains(record.key))) {
       source = file.is_locked ? RecordSource::kOtherRun : RecordSource::kOtherAddress;
     }
     if (record.version == RecordVersion{}) {

@@ -249,6 +249,7 @@ class Worker {
 
   void handle_order(const AwaitRun& order) {
     serves_sweep_ = true;
+    inherit_memory_sizes(description_, order.description);
     is_accepted_ = true;
     set_liveness(order.liveness);
   }

@@ -231,8 +231,10 @@ ThreadMonitor::Activity ThreadMonitor::scan_threads() {
     }
   }
   // A thread can also start another, and wait for it.
-  if (activity != Activity::kRunning && list_thread_ids() != listed_ids) {
-    return Activity::kRunning;
+  if (activity != Activity::kRunning) {
+    for (const pid_t id : list_thread_ids()) {
+      activity = listed_ids.contains(id) ? activity : std::max(activity, read_activity(id));
+    }
   }
   return activity;
 }

@@ -92,6 +92,28 @@ class SlowDirectoryHistoryTest(cluster_run_selection_test.SelectionTestCase):
 
         self.assert_fault_count(1, 1)
 
+    def test_a_neighbor_that_follows_to_another_address_stops_the_new_run(self) -> None:
+        lost_coordinator, *workers = self.start_faulty_run((0, 0, 1), *ENDLESS_OPTIONS)
+        self.destroy_machine(0, lost_coordinator)
+        self.kill_processes(workers[1:])
+        coordinator, *_ = self.start_run(1, (0, 2), *ENDLESS_OPTIONS)
+        self.inject_fault(1)  # Until its voters have stored the run, it yields to any other start.
+        workers[0].kill_process()
+
+        self.start_worker(0, join=self.addresses[1])
+
+        coordinator.wait_for_log("had another --join")
+        self.assertEqual(coordinator.wait_for_exit(), 3)
+
+    def test_a_further_address_takes_no_live_run_over(self) -> None:
+        self.start_faulty_run((0,), *ENDLESS_OPTIONS)
+        coordinator = self.start_machine(1, 1, *ENDLESS_OPTIONS)
+
+        self.start_worker(0, join=",".join(reversed(self.addresses)))
+
+        coordinator.wait_for_log("epoch 1 starts")
+        self.assert_fault_count(1, 0)
+
     def test_the_seal_of_a_copy_removes_no_fault_that_local_workers_confirmed(self) -> None:
         self.kill_processes(self.start_run(0, (0,)))
         shutil.copytree(self.directory / "machine0", self.directory / "machine1")
