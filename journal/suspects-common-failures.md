@@ -50,6 +50,8 @@ No true outage of 192 runs with faults in most planes or of endpoints was lost. 
 | The same in 256 reports: chosen | On 16 new seeds with links at 45 to 69% of their rate on typical hardware, 30 of 32 are listed, against 7 |
 | The least delay through a link, for one that never queues | Not built: at 90% of the rate it differs by 36 ns, below the logs' resolution |
 
+The rule then listed the leaf of a healthy 100,000-to-1 incast, so it excludes events at one receiver. It still gives new candidates in 2 of the survey's 318 healthy runs.
+
 A component with a logged event and reports that congestion explains is now a candidate: 13 more faults listed and 12 more wrong groups in 349 runs.
 
 ## The end of the search
@@ -59,5 +61,9 @@ Only the remaining events are explained now.
 
 ## The campus
 
-campus.toml with `fabric.hosts=2048`, `nics_per_leaf=16` and `cores=64` has the traffic of the full size on each link, and half of its leaves and of a spine's cores. All 83 faults are confirmed, also with an eighth of the logs.
+campus.toml with `fabric.hosts=2048`, `nics_per_leaf=16` and `cores=64` has the traffic of the full size on each link, and half of its leaves and of a spine's cores. All 83 faults are confirmed, also with an eighth of the logs. They were before these changes too, so this does not reproduce what 0.4.0 missed at full size.
 Two earlier models were wrong: with shorter all-to-all writes the ring overloads the cores, and senders then report about 1% of its packets falsely. That hides the lossy core links, since the cores of a spine are one site.
+
+## Still wrong
+
+The 2,000 new seeds have 10 healthy confirmed rows in 7 runs: four planes for stopped hosts, two spines for all their pod's dead links, and four components beside another fault in sampled runs.
