@@ -50,6 +50,8 @@ constexpr double kPayloadsPerParityRow = 1.1;
 constexpr double kBytesPerShortStripe = 4.7 * kLonePacketSize + sizeof(transport::SentStripe);
 // For each packet that a leaf sends and receives in HardwareConfig::get_max_round_trip_delay.
 constexpr double kHardwareBytesPerPacket = 0.37 * kMemberSize;
+// Beyond two round trips, they add to the other terms' packets and no longer overlap with them.
+constexpr double kLongDelayBytesPerPacket = 2.7 * kMemberSize;
 constexpr double kBytesPerBatch = 2.3 * sizeof(Batch);
 // At a loss rate of 1: for each NIC, for each packet of a round trip, and more without a signal.
 constexpr double kLossBurstBytesPerNic = 25'000;
@@ -232,6 +234,15 @@ double estimate_split_bytes_per_packet(const Model& model) {
          compute_lasting_share(model, duration);
 }
 
+// Of the packets that longer cables and the NICs' latency keep in flight.
+double estimate_hardware_size(const Model& model, const FlightLoad& flight) {
+  const std::chrono::duration<double> limit = 2 * model.scenario.fabric.get_unloaded_round_trip();
+  const std::chrono::duration<double> delay = model.scenario.hardware.get_max_round_trip_delay();
+  return kHardwareBytesPerPacket * flight.hardware.peak_sum +
+         kLongDelayBytesPerPacket * (1 - limit / std::max(delay, limit)) *
+             flight.hardware.concurrent;
+}
+
 // Of the packets in the switches' queues.
 double estimate_queue_size(const Model& model, const FlightLoad& flight, bool has_several_peers) {
   double size = kLongQueueBytesPerPacket * flight.long_share;
@@ -265,8 +276,7 @@ double estimate_flight_size(const Model& model, std::uint32_t leaf) {
       1.0 / model.environment.profile.stripe_size - 1.0 / transport::kMaxStripeSize;
   double size =
       (kNicBytesPerPacket + estimate_split_bytes_per_packet(model)) * flight.window.peak_sum +
-      kLeafBytesPerPacket * flight.window.concurrent +
-      kHardwareBytesPerPacket * flight.hardware.peak_sum +
+      kLeafBytesPerPacket * flight.window.concurrent + estimate_hardware_size(model, flight) +
       further_stripe_share *
           (kNicBytesPerStripe * flight.round_trip.peak_sum +
            kQueueBytesPerStripe * flight.queued_share * flight.window.concurrent) +

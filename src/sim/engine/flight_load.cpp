@@ -171,7 +171,8 @@ double count_busy_ports(const Model& model, NicId nic, const NicWrites& writes) 
   const transport::PathSelection selection = model.scenario.transport.path_selection;
   if (selection == transport::PathSelection::kEcmp ||
       selection == transport::PathSelection::kSinglePath) {
-    return std::min(port_count, static_cast<double>(writes.load.connection_count));
+    return std::min(port_count, static_cast<double>(writes.load.connection_count) *
+                                    model.scenario.transport.queue_pair_count);
   }
   // The uplinks limit only the part of the traffic that leaves the leaf.
   return port_count * std::sqrt(std::min(1.0, config.get_uplink_capacity() / config.nics_per_leaf));

@@ -129,6 +129,21 @@ TEST(EstimateTest, LongWritesToOnePeerFillTheQueues) {
               kPeakMebibytes, 0.2 * kPeakMebibytes);
 }
 
+TEST(EstimateTest, QueuePairsAndLongCablesKeepMorePacketsInFlight) {
+  for (const auto& [tables, peak_mebibytes] :
+       {std::pair(
+            "fabric = { hosts = 768 }\ntransport = { path_selection = 'ecmp', queue_pairs = 16 }\n"
+            "traffic = [{ pattern = 'permutation', size = '2MiB' }]",
+            745),
+        std::pair("fabric = { hosts = 512 }\nhardware = { preset = 'typical', "
+                  "fabric_link_delay_spread = '20us' }\n"
+                  "traffic = [{ pattern = 'permutation', size = '4MiB' }]",
+                  649)}) {
+    const auto size = static_cast<double>(estimate_run_size(parse_scenario(tables)) >> 20);
+    EXPECT_NEAR(size, peak_mebibytes, 0.2 * peak_mebibytes) << tables;
+  }
+}
+
 double estimate_mebibytes(const std::string& blocks) {
   const Model model(parse_scenario(
       "fabric = { hosts = 48 }\noutput = { writes = false }\ntraffic = [" + blocks + "]"));
