@@ -324,6 +324,17 @@ IdealTracker::Overrun IdealTracker::compute_overrun(const metrics::ResourceLoad*
                load->compute_chain_delay(scenario, job_->get_topology(), faults));
   const std::optional<Picoseconds> remaining_time = find_fatal_outage(*load, faults, delay);
   if (overrun == kNever || remaining_time) {
+    // A paused host runs no timer, so its writes and their step end only after the pause.
+    Picoseconds pause_time{0};
+    for (const Fault* const fault : faults.faults) {
+      if (fault->kind == FaultKind::kPause && fault->start - start_ < load->fault_free_end &&
+          load->resource.kind == ResourceKind::kNicOutbound) {
+        pause_time = std::max(pause_time, std::min(fault->end, job_->get_duration()) - start_);
+      }
+    }
+    if (pause_time > timeout) {
+      return {true, pause_time};
+    }
     // The timeout of an early busy period expires while the step computes.
     return {true, remaining_time >= timeout ? Picoseconds{0} : std::min(overrun, timeout)};
   }

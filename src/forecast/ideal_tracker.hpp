@@ -27,7 +27,7 @@ enum class StepEvent : std::uint8_t {
 
 // What the faults do to the bound of one step.
 struct StepState {
-  Picoseconds overrun{0};  // Beyond the fault-free ideal time; at most the timeout if it fails.
+  Picoseconds overrun{0};  // Beyond the fault-free ideal time; a failure adds a timeout or a pause.
   StepEvent event = StepEvent::kHealthy;
   std::uint32_t leading_class = 0;  // Of the incident that decides `event`.
   // A later step with the same loads that ends by this time has the same overrun. It has the same

@@ -156,6 +156,14 @@ TEST(TimelineTest, CrashBetweenStepsRestartsTheJobOnlyIfItHasTheHost) {
   }
 }
 
+TEST(TimelineTest, LongPauseFailsOneStepThatLastsUntilItsEnd) {
+  const Forecast forecast = make_forecast(
+      kRingJob, 1min, {"fault.0={target='host', kind='pause', at='13.7s', duration='12s'}"});
+
+  EXPECT_EQ(forecast.compute_restart_count().estimate, 1);
+  EXPECT_NEAR(forecast.compute_lost_time().estimate, convert_time(12s), convert_time(300ms));
+}
+
 TEST(TimelineTest, OutageFailsAnyBusyPeriodThatItCovers) {
   for (const auto& [start, expected_count] : {std::pair("0s", 1), {"100ms", 0}, {"900ms", 1}}) {
     const Forecast forecast = make_forecast(
