@@ -104,6 +104,9 @@ void Endpoint::detect_backlog(const PacketHeader& header, std::uint32_t plane, P
   const bool was_active = keepalives_.is_active();
   if (!profile.is_fabric() || !keepalives_.record_arrival(profile, header.source, plane,
                                                           health_.get_receive_planes(nic_), now)) {
+    if (was_active && !keepalives_.is_active()) {
+      sender_.record_own_backlog(profile, Picoseconds{0}, now);
+    }
     return;
   }
   if (!was_active) {

@@ -185,11 +185,16 @@ TimeoutResult FabricLossDetector::handle_stripe_timeout(LossRecovery& recovery,
     return {};
   }
   // A retransmission that is trimmed loads the peer's link like a request, and is limited like one.
+  // A timely sibling shows that the link is repaired, and the lease can end before `due_time`.
+  const bool has_timely_sibling =
+      stripe.first_rtt != 0 && !is_slow_round_trip(profile, convert_to_duration(stripe.first_rtt));
   if (const Picoseconds due_time =
           prober_.get_lease(connection_index)
               .find_loss_time(profile, stripe.send_time, connection.flight.packet_count);
-      due_time > now) {
-    recovery.get_stripes().set_timer(stripe_id, due_time);
+      due_time > now && !has_timely_sibling) {
+    recovery.get_stripes().set_timer(
+        stripe_id,
+        std::min(due_time, now + std::max(profile.probe_interval, (now - stripe.send_time) / 8)));
     return {};
   }
   // A stripe that was never queried is asked about first, even past the loss timeout: the endpoint

@@ -9,10 +9,17 @@ namespace spray::transport {
 bool KeepaliveScheduler::record_arrival(const Profile& profile, NicId source, std::uint32_t plane,
                                         PlaneMask receive_planes, Picoseconds now) {
   const bool has_backlog = detector_.record_arrival(profile, source, plane, now);
-  if (has_backlog || is_active()) {
+  const bool was_active = is_active();
+  if (has_backlog || was_active) {
     header_time_ = detector_.find_header_time(receive_planes | PlaneMask{1} << plane, now);
   }
   if (!is_active()) {
+    // The links are repaired, and each peer's last keepalive is due at once.
+    if (was_active) {
+      for (IndexHeap<Picoseconds> timers = std::exchange(timers_, {}); !timers.is_empty();) {
+        timers_.push(now, timers.pop().index);
+      }
+    }
     return false;
   }
   arrival_time_ = now;
@@ -74,12 +81,15 @@ std::optional<KeepaliveScheduler::Keepalive> KeepaliveScheduler::take_turn(
       detector_.find_header_time(planes, now).count() == 0) {
     header_time_ = Picoseconds{0};
   }
-  if (!is_active() || (!has_incomplete_write && now - peer.arrival_time > profile.config.timeout)) {
+  // The last keepalive has no round time, and so ends a lease that would outlast the backlog.
+  const bool is_last = !is_active();
+  if (is_last ? now - peer.reply_time > profile.config.timeout
+              : !has_incomplete_write && now - peer.arrival_time > profile.config.timeout) {
     timers_.pop();
     peers_.erase(peer_id);
     return std::nullopt;
   }
-  if (peer.reply_time + interval > timers_.get_top().key) {
+  if (!is_last && peer.reply_time + interval > timers_.get_top().key) {
     timers_.pop();
     timers_.push(peer.reply_time + interval, peer_id);
     return std::nullopt;
@@ -92,13 +102,17 @@ std::optional<KeepaliveScheduler::Keepalive> KeepaliveScheduler::take_turn(
   // The driver reports the port's backlog before the next one is due.
   port_ready_time_ = now + profile.header_time;
   timers_.pop();
-  timers_.push(now + interval, peer_id);
   Keepalive keepalive = {peer_id, nic.ports.take_in_rotation(ready_planes, 1), std::nullopt};
   if (peer.probe_time != kNever) {
     keepalive.probe = peer.probe;
     // The wait is no part of the round trip.
     keepalive.probe->header.probe.send_time_ps +=
         (now - std::exchange(peer.probe_time, kNever)).count();
+  }
+  if (is_last) {
+    peers_.erase(peer_id);
+  } else {
+    timers_.push(now + interval, peer_id);
   }
   return keepalive;
 }

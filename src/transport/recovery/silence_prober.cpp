@@ -368,9 +368,10 @@ ProbeDecision SilenceProber::handle_timeout(NicContext& nic, SendConnection& con
   if (!admit_request(nic, connection_index, now)) {
     silence.first_probe_time = std::min(silence.first_probe_time, now);
     silence.staggered_count = 0;
-    timers_.set_timer(connection, connection_index,
-                      std::min({silence.request_time, get_lease(connection_index).end_time,
-                                get_deadline(profile, liveness, connection_index, now)}));
+    // The lease can end before the next token.
+    timers_.set_timer(
+        connection, connection_index,
+        std::min(silence.request_time, draw_probe_time(nic, liveness, connection_index, now)));
     return {};
   }
   if (silence.staggered_count != 0) {

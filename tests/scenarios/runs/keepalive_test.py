@@ -46,6 +46,22 @@ class KeepaliveTest(CliTestCase):
         fault = '{ target = "nic", nic = 0, kind = "down", silent = true, at = "3ms", duration = "1ms" }'
         self.assertEqual(self.list_errors(INCAST.format(fault)), [])
 
+    def test_leases_end_with_the_repair_of_the_receiver(self) -> None:
+        scenario = """
+fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 8 }
+traffic = [
+  { pattern = "incast", senders = 63, size = 1750 },
+  { pattern = "ring", hosts = "0-1,16-17", size = "32MB", start = "8ms" },
+]
+fault = [
+  { target = "nic", nic = 0, kind = "degrade", rate = "50Mbps", direction = "down", duration = "3ms" },
+  { target = "plane", plane = 3, kind = "down", at = "8010us", silent = true },
+]
+"""
+        self.assertEqual(self.list_errors(scenario), [])
+        ring = self.read_summary("last")["traffic"][1]
+        self.assertLess(ring["writes"]["completion_ns"]["max"], 450_000)  # Seven planes need 371 us.
+
     def test_keepalives_end_with_the_receiver_or_its_links(self) -> None:
         for fault, timeout_count in (
             ('target = "host", host = 0, kind = "crash"', 3),
