@@ -26,6 +26,13 @@ kind = "down"
 silent = true
 repair_time = ["50ms", "2s"]
 """
+FIVE_BAD_LINKS = {
+    "fabric-link,3,1,9,,lossy",
+    "fabric-link,5,2,20,,lossy",
+    "fabric-link,6,3,4,,slow",
+    "nic-link,2,,,77,lossy",
+    "nic-link,1,,,10,slow",
+}
 
 
 def format_component(entry: dict[str, Any]) -> str:
@@ -410,12 +417,11 @@ class SlowSuspectsTest(SuspectsTestCase):
         # In 20 steps the 0.1% link can corrupt under ten packets, which fit its spine too.
         self.compute_digest(str(CASE_DIRECTORY / "five-bad-links.toml"), "--set=job.steps=40")
         self.assertCountEqual(
-            [",".join(list(row.values())[:6]) for row in self.read_rows("last/suspects.csv")],
-            [
-                "fabric-link,3,1,9,,lossy",
-                "fabric-link,5,2,20,,lossy",
-                "fabric-link,6,3,4,,slow",
-                "nic-link,2,,,77,lossy",
-                "nic-link,1,,,10,slow",
-            ],
+            [",".join(list(row.values())[:6]) for row in self.read_rows("last/suspects.csv")], FIVE_BAD_LINKS
         )
+
+    def test_twenty_steps_list_the_five_bad_links_and_confirm_nothing_else(self) -> None:
+        self.compute_digest(str(CASE_DIRECTORY / "five-bad-links.toml"))
+        statuses = {",".join(list(row.values())[:6]): row["status"] for row in self.read_rows("last/suspects.csv")}
+        self.assertLessEqual(FIVE_BAD_LINKS, set(statuses))
+        self.assertLessEqual({name for name, status in statuses.items() if status == "confirmed"}, FIVE_BAD_LINKS)
