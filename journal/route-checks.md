@@ -36,9 +36,25 @@ Misses in the hardest family (up to 40 kB, a dead port, other traffic), on the s
 - **Expediting every checked retransmission without trimming.** Pure incasts took 1.07 times as long, at worst 1.6: the second class holds less than the data class, which stayed empty. With half of them, and no preferred plane, 0.995.
   With none, first writes before large ones stay at 4.2 times their fair share.
 
+## Result
+
+`survey_incast.py FAMILY --first-seed 9001`, seeds that chose nothing. No write failed after the change.
+
+| Family | Runs | Misses before | After | Mean ratio before | After |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `mixed` | 200 | 21 | 3 | 1.62 | 1.47 |
+| ... without a fault | 100 | 2 | 0 | 1.36 | 1.33 |
+| `short` | 100 | 38 | 4 | 2.87 | 2.00 |
+| `pods` | 60 | 24 | 1 | | 1.77 |
+| `no-trimming` | 60 | 5 | 2 | 1.62 | 1.52 |
+
+The three misses of `mixed` have 5.76, 3.06 and 3.001. The first is a port that fails between a trim and its retransmission; the other two were not traced.
+
+A checked write costs two to eight probes, their replies and a second ACK. Healthy 512-to-1 incasts of 64 B and 1 kB take 1 us longer (9 and 14 us), and those of 4 to 120 kB up to 5% over four steps, on one seed each.
+
 ## Still open
 
-A port that fails after the probes have passed. A write that is trimmed first, and whose retransmission meets that failure, needs two round trips and a loss timer: 4.0 times the fair share.
+A port that fails after the probes have passed. A write that is trimmed first, and whose retransmission meets that failure, needs two round trips and a loss timer: 4.0 to 5.8 times the fair share.
 Entropy labels can also put a lone packet behind a 25 us queue of other traffic on one spine, which its probes pass.
 
 A plane whose round trip is a quarter to a half longer than the others' reads as dead, in every step: 12.5% of a 128 KiB permutation is sent twice if one plane's links are 1 us longer (found by an independent test).
