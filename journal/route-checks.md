@@ -1,4 +1,12 @@
-# Route checks: probes beside a short write
+# Route checks: probes beside a short write (removed)
+
+They took the misses of P4 in 200 mixed incasts from 21 to 3, but are not kept; commit d3343901 has them. Independent tests found three regressions on fabrics that the surveys did not draw:
+
+- Two probes, two replies and a second ACK outweigh a tiny write. A healthy 512-to-1 incast of 8 B on two planes of 10 Gbit/s took 83 us for 23, which breaks P4.
+- A plane with longer links reads as dead (see the end).
+- [Slow receivers](keepalives.md) had more timeouts.
+
+The surveys below were all on 100 Gbit/s links, where 512 senders' headers take a small part of a round trip. A next attempt must check a write only if that holds.
 
 ## Problem
 
@@ -52,7 +60,7 @@ The three misses of `mixed` have 5.76, 3.06 and 3.001. The first is a port that 
 
 A checked write costs two to eight probes, their replies and a second ACK. Healthy 512-to-1 incasts of 64 B and 1 kB take 1 us longer (9 and 14 us), and those of 4 to 120 kB up to 5% over four steps, on one seed each.
 
-## Still open
+## What they left open
 
 A port that fails after the probes have passed. A write that is trimmed first, and whose retransmission meets that failure, needs two round trips and a loss timer: 4.0 to 5.8 times the fair share.
 Entropy labels can also put a lone packet behind a 25 us queue of other traffic on one spine, which its probes pass.

@@ -28,10 +28,6 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     }
     plane = request_plane;
   }
-  if (header.probe.test_id == ProbeFields::kRouteCheckId) {
-    handle_route_check_reply(profile, header, plane, now);
-    return;
-  }
   if (header.probe.test_id == ProbeFields::kCoreScanId) {
     health.handle_core_reply(profile, header, plane);
     return;
@@ -68,7 +64,6 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
 }
 
 void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
-  expire_route_checks(nic, health, now);
   while (const std::optional<std::uint32_t> stripe_id = recovery_.poll_expired_stripe(now)) {
     handle_stripe_timeout(nic, health, *stripe_id, now);
   }
@@ -77,15 +72,7 @@ void Sender::run_timers(NicContext& nic, PathHealth& health, Picoseconds now) {
   while (const std::optional<std::uint32_t> index = timers.poll_expired_connection(now)) {
     probe_silent_peer({nic, health, connections_[*index], *index, now});
   }
-  update_probe_time();
-}
-
-void Sender::update_probe_time() {
-  next_probe_time_ = detector_.visit(
-      [](auto& detector) { return detector.get_probe_timers().get_next_deadline(); });
-  for (const RouteCheck& check : route_checks_) {
-    next_probe_time_ = std::min(next_probe_time_, check.due_time);
-  }
+  next_probe_time_ = timers.get_next_deadline();
 }
 
 void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uint32_t stripe_id,
@@ -98,9 +85,7 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
     return;
   }
   const LossRecovery::Context context = {nic, health, connection, index, now};
-  // The early retransmission of a checked write costs a busy NIC little.
-  RouteCheck* const check = find_route_check(stripe);
-  const SenderLoad load = {.is_nic_idle = count_sending_connections() == 0 || check != nullptr,
+  const SenderLoad load = {.is_nic_idle = count_sending_connections() == 0,
                            .congestion = congestion_.visit([&](const auto& controller) {
                              return controller.get_status(*nic.profile, index,
                                                           connection.flight.packet_count,
@@ -129,9 +114,6 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
   }
   detector_.visit(
       [&](auto& detector) { return detector.finish_stripe_timeout(recovery_, context, result); });
-  if (result.lost != 0 && check != nullptr) {
-    record_checked_timeout(nic, *check, recovery_.get_stripes()[stripe_id], result.lost);
-  }
   if (result.lost != 0) {
     paths_.visit([&](auto& policy) {
       return policy.record_loss(nic, {stripe_id, stripe, result.lost, connection.paths.leaf,
