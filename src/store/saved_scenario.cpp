@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <regex>
+#include <sstream>
 
 #include "base/error.hpp"
 #include "scenario/target_set.hpp"
@@ -23,16 +23,17 @@ std::string format_injection_comment(const Record& record) {
 }
 
 std::optional<Record> parse_injection_comment(const std::string& text, const Scenario& scenario) {
-  const std::regex pattern(
-      "# Unfinished run ([0-9a-f]{16}) of scenario ([0-9a-f]{16}): the last ([0-9]{1,9}) faults");
-  std::smatch match;
-  if (!std::regex_search(text, match, pattern) || std::stoul(match[3]) > scenario.faults.size()) {
+  std::istringstream stream(
+      text.substr(std::min(text.find("# Unfinished run "), text.size()), 100));
+  Record record;
+  std::string word;
+  std::size_t count = 0;
+  if (!(stream >> word >> word >> word >> std::hex >> record.run_id >> word >> word >>
+        record.scenario_checksum >> word >> word >> word >> std::dec >> count) ||
+      count > scenario.faults.size()) {
     return std::nullopt;
   }
-  Record record;
-  record.run_id = parse_checksum(match[1]);
-  record.scenario_checksum = parse_checksum(match[2]);
-  const std::span faults = std::span(scenario.faults).last(std::stoul(match[3]));
+  const std::span faults = std::span(scenario.faults).last(count);
   record.injected_faults.assign(faults.begin(), faults.end());
   if (compute_scenario_checksum(remove_injected_faults(scenario, faults)) !=
       record.scenario_checksum) {
