@@ -141,7 +141,10 @@ TEST_P(UnresolvedNeighborTest, OneBatchToManyHostsDoesNotFillTheSendBuffer) {
 }
 
 TEST_P(UnresolvedNeighborTest, LimitAppliesToAnAddressOfAnotherInterface) {
-  ASSERT_EQ(std::system(fmt::format("ip address add {}99 dev lo", GetParam()).c_str()), 0);
+  // Without nodad, an IPv6 address is tentative until a kernel thread has run.
+  const std::string command = fmt::format("ip address add {}99 dev lo{}", GetParam(),
+                                          GetParam().ends_with('.') ? "" : " nodad");
+  ASSERT_EQ(std::system(command.c_str()), 0);
   open_sockets(GetParam() + "99");
   check_buffer_limit([&](const Peer& peer) {
     sockets->send_introduction(peer, {0, 0}, /*is_request=*/false);
