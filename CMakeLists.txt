@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(spray VERSION 0.4.0 LANGUAGES C CXX)
+project(spray VERSION 0.4.1 LANGUAGES C CXX)
 
 include(cmake/BuildOptions.cmake)
 include(cmake/Dependencies.cmake)

@@ -60,6 +60,17 @@ class FourthReleaseTest(UserFilesTestCase):
         for row, expected_row in zip(self.read_rows("out/sweep.csv"), expected_rows, strict=True):
             self.assertLessEqual(expected_row.items(), row.items())
 
+    def test_an_extended_sweep_names_the_release_of_each_run(self) -> None:
+        self.copy_fixture("sweep")
+        version = self.run_spray("--version").split()[1]
+
+        output = self.run_spray("sweep", "stored/results/scenario.toml", "--seeds=1-3", *RESUME)
+
+        self.assertNotEqual(version, "0.4.0")
+        versions = [row["version"] for row in self.read_rows("out/sweep.csv")]
+        self.assertEqual(versions, ["0.4.0", "0.4.0", version])
+        self.assertIn(f"0.4.0 and {version}", output)
+
     def test_no_resume_deletes_a_forecasts_files(self) -> None:
         arguments = ("forecast", "stored/forecast.toml", "--duration=60s", "--samples=12", *RESUME)
         for options in ((), ("--set=job.checkpoint_period=5s",), ("--set=job.step_period=9ms",)):
