@@ -15,5 +15,5 @@
 - **Failed first.** With that margin alone, 10 of the 15 still failed. The cause was not the address space but [the estimate](memory-estimate-short-writes.md).
 - **Why it is undone.** Another independent test found two regressions, both worse than a refusal. A sweep that had finished put each run on one worker, exceeded a low estimate and lost all its workers.
   A run with `watch_nics = "all"` was admitted, replaced the earlier results, and ended with status 3 in its coordinator. A third attempt needs a sweep that enlarges a group after an allocation failure.
-- **Wrong guess.** The lead named only the planner; with `--workers` the admission refuses first.
+- **Wrong guess.** The first report named only the planner; with `--workers` the admission refuses first.
 - **Tests.** The expected failures of `AddressSpaceLimit` in `cli/worker_memory_test.py`.

@@ -6,5 +6,5 @@
 - **Fix.** Only a step's results from that worker clear its timeouts, or the loss of all members. The third quarantines it for ten times its next timeout.
 - **Rejected.** Counting every loss across checkpoints: a disconnection costs no stall, and rare ones in a long run must quarantine no worker.
 - **Cost.** A healthy worker that is paused three times within one step is left out for 8 minutes by default, unless the run needs its memory. A [later fix](paused-workers-quarantined.md) limits that to pauses at the end of a step.
-- **Not examined.** The tester's case with six machines and spares.
+- **Not examined.** The independent test's case with six machines and spares.
 - **Tests.** `RollbackTest.AWorkerThatTimesOutThreeTimesWithoutAResultIsLeftOut` and `TimeoutsOfAllWorkersAtOnceQuarantineNone`.
