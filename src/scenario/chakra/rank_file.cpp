@@ -266,7 +266,7 @@ TraceFiles find_trace_files(const std::filesystem::path& prefix) {
     name = parts->prefix;
   } else if (std::filesystem::is_regular_file(prefix, error) &&
              !list_traces(prefix.parent_path()).contains(name)) {
-    return {prefix, {{0, prefix}}};
+    return {prefix, {{0, prefix}}, {prefix}};
   } else if (name.ends_with('.')) {
     name.pop_back();
   }
@@ -286,6 +286,9 @@ TraceFiles find_trace_files(const std::filesystem::path& prefix) {
   TraceFiles files = std::move(traces.at(name));
   std::ranges::sort(files.ranks);
   check_duplicate_files(files);
+  for (const auto& [rank, path] : files.ranks) {
+    files.paths.insert(path);
+  }
   const auto duplicates =
       std::ranges::unique(files.ranks, {}, [](const auto& file) { return file.first; });
   files.ranks.erase(duplicates.begin(), duplicates.end());

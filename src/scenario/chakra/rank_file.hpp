@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,7 @@ RankFile read_rank_file(const std::filesystem::path& path, trace::Rank rank);
 struct TraceFiles {
   std::filesystem::path prefix;
   std::vector<std::pair<trace::Rank, std::filesystem::path>> ranks;  // Ascending, and not empty.
+  std::set<std::filesystem::path> paths;  // Also the equal copies, which `ranks` omits.
 
   [[nodiscard]] std::filesystem::path get_group_path() const { return prefix.string() + ".json"; }
 };

@@ -385,9 +385,7 @@ std::set<std::filesystem::path> list_trace_paths(const std::filesystem::path& pr
                                                  const ReadOptions& options) {
   const TraceFiles files = find_trace_files(prefix);
   std::set paths{prefix, files.get_group_path(), options.group_path};
-  for (const auto& [rank, path] : files.ranks) {
-    paths.insert(path);
-  }
+  paths.insert(files.paths.begin(), files.paths.end());
   return paths;
 }
 

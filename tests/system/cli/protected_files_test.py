@@ -1,5 +1,6 @@
 """No command replaces its input or an only result, and none accepts a damaged one."""
 
+import gzip
 import json
 import os
 import resource
@@ -243,6 +244,14 @@ class ImportOutputTest(UserFilesTestCase):
 
         for name in ("trace.json", "trace.1.et"):
             self.assert_refused("it is the input file", *arguments, f"--node-map=out/{name}")
+
+    def test_the_copy_of_a_ranks_file_is_not_replaced(self) -> None:
+        contents = b"\x07\x0a\x050.0.4\x04\x08\x01\x18\x04"
+        (self.directory / "out/trace.0.et").write_bytes(contents)
+        (self.directory / "out/trace.0.et.gz").write_bytes(gzip.compress(contents))
+        arguments = ("import", "chakra", "out/trace", "--overwrite", "--output=out/trace.0.et.gz")
+
+        self.assert_refused("it is the input file", *arguments)
 
 
 class TerminalOutputTest(UserFilesTestCase):
