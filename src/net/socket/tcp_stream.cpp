@@ -115,10 +115,6 @@ TcpStream::TcpStream(FileDescriptor socket) : socket_(std::move(socket)) {
 
 std::string TcpStream::get_local_host() const { return get_local_name(socket_).host; }
 
-void TcpStream::set_receive_timeout(std::chrono::seconds timeout) {
-  set_option(socket_, SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_sec = timeout.count(), .tv_usec = 0});
-}
-
 bool TcpStream::is_readable() const {
   pollfd descriptor{socket_.get_value(), POLLIN, 0};
   return poll(&descriptor, 1, 0) > 0;

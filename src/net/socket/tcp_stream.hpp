@@ -40,9 +40,6 @@ class TcpStream {
   // The numeric address of this end.
   [[nodiscard]] std::string get_local_host() const;
 
-  // Makes receive_bytes fail after `timeout` without a byte.
-  void set_receive_timeout(std::chrono::seconds timeout);
-
   // Whether receive_bytes would return, or throw, without waiting.
   [[nodiscard]] bool is_readable() const;
 

@@ -3,7 +3,6 @@
 namespace spray::test {
 
 PeerSide::PeerSide(TcpStream stream) : control(std::move(stream)) {
-  control.set_receive_timeout(kTestTimeout);
   std::array<std::byte, 256> name{};
   std::ranges::copy(node.get_name(), name.begin());
   control.send_value(name);
@@ -36,7 +35,7 @@ void PeerSide::post_receive(std::span<std::byte> buffer, fi_addr_t source) const
 
 PeerProcess::PeerProcess(const std::function<void(PeerSide&)>& run_child) {
   TcpListener listener("127.0.0.1", "0");
-  TcpStream stream = TcpStream::connect_to("127.0.0.1", std::to_string(listener.get_port()), {});
+  TcpStream stream = connect_with_receive_timeout(listener);
   TcpStream child_stream = listener.accept_stream();
   child.emplace([&] {
     PeerSide child_side(std::move(child_stream));

@@ -1,8 +1,10 @@
 #include "system/serve/processes.hpp"
 
 #include <fmt/core.h>
+#include <netinet/in.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -67,6 +69,22 @@ std::uint64_t read_peak_rss_size(pid_t process_id) {
   std::uint64_t size = 0;
   SPRAY_CHECK(static_cast<bool>(file >> size));
   return size << 10;
+}
+
+TcpStream connect_with_receive_timeout(const TcpListener& listener) {
+  FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket");
+  sockaddr_in address{};
+  address.sin_family = AF_INET;
+  address.sin_port = htons(listener.get_port());
+  address.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
+  check_system_call(
+      connect(descriptor.get_value(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      "connect");
+  const timeval timeout{.tv_sec = kTestTimeout.count(), .tv_usec = 0};
+  check_system_call(
+      setsockopt(descriptor.get_value(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout)),
+      "setsockopt");
+  return TcpStream(std::move(descriptor));
 }
 
 ChildProcess::ChildProcess(const std::function<void()>& run_child)

@@ -38,12 +38,13 @@ class ChildProcess {
   pid_t id_;
 };
 
+// Connects to `listener` on 127.0.0.1. A receive throws after kTestTimeout without a byte.
+TcpStream connect_with_receive_timeout(const TcpListener& listener);
+
 // The two ends of a connection between the test and a process that it forks.
 struct ControlStreams {
-  ControlStreams() { parent.set_receive_timeout(kTestTimeout); }
-
   TcpListener listener{"127.0.0.1", "0"};
-  TcpStream parent = TcpStream::connect_to("127.0.0.1", std::to_string(listener.get_port()), {});
+  TcpStream parent = connect_with_receive_timeout(listener);
   TcpStream child = listener.accept_stream();
 };
 

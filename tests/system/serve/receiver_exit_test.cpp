@@ -44,9 +44,8 @@ TEST(ReceiverExitTest, ReceivedWritesSucceed) {
   const ServeProcess cluster("", {"--workers=1", "--worker-timeout=60s"});
   for (int trial = 0; trial < 5; ++trial) {
     TcpListener listener("127.0.0.1", "0");
-    TcpStream control = TcpStream::connect_to("127.0.0.1", std::to_string(listener.get_port()), {});
+    TcpStream control = connect_with_receive_timeout(listener);
     TcpStream child_control = listener.accept_stream();
-    control.set_receive_timeout(kTestTimeout);
     const ChildProcess receiver([&] { receive_and_exit(cluster.make_options(), child_control); });
     Host sender(0, cluster.make_options());
     const spray_peer peer = sender.endpoint.connect_peer(control.receive_value<spray_address>());
