@@ -1,2 +1,2 @@
-spray_add_library(backend spray_transport spray::sodium Threads::Threads)
+spray_add_library(backend spray_transport Threads::Threads)
 target_include_directories(spray_backend PUBLIC ${PROJECT_SOURCE_DIR}/include)

@@ -1,11 +1,8 @@
 #pragma once
 
-#include <cstddef>
+#include "base/entropy.hpp"
 
 namespace spray::backend {
-
-// Fills `buffer` from the operating system's generator. Throws RunError if that is unavailable.
-void draw_secret_bytes(void* buffer, std::size_t size);
 
 // Draws an integer that cannot be guessed and is not 0.
 template <typename Integer>

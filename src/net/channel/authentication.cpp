@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "base/entropy.hpp"
 #include "base/files.hpp"
 #include "base/hash.hpp"
 #include "net/channel/serialization.hpp"
@@ -19,10 +20,23 @@ constexpr std::array<char, 8> kMagic{'s', 'p', 'r', 'a', 'y', 'n', 'e', 't'};
 
 template <typename Value>
 Value generate_random_value() {
-  SPRAY_CHECK(sodium_init() >= 0);
   Value value;
-  randombytes_buf(&value, sizeof(value));
+  draw_secret_bytes(&value, sizeof(value));
   return value;
+}
+
+// sodium_init draws random bytes, and libsodium's own generator aborts if getrandom fails.
+void initialize_sodium() {
+  static const int result = [] {
+    static randombytes_implementation generator{};
+    generator.implementation_name = [] { return "spray"; };
+    generator.random = generate_random_value<std::uint32_t>;
+    generator.buf = draw_secret_bytes;
+    generate_random_value<std::uint32_t>();  // An exception must not pass through libsodium.
+    randombytes_set_implementation(&generator);
+    return sodium_init();
+  }();
+  SPRAY_CHECK(result >= 0);
 }
 
 Key compute_keyed_hash(ByteSpan input, const Key& key) {
@@ -99,7 +113,7 @@ Credentials make_credentials(std::string_view secret) {
 }
 
 Credentials make_library_credentials(std::string_view secret) {
-  SPRAY_CHECK(sodium_init() >= 0);
+  initialize_sodium();
   return {.secret_hash = compute_keyed_hash(std::as_bytes(std::span(secret)), Key{}),
           .has_secret = !secret.empty(),
           .build_id = kLibraryBuildId};
