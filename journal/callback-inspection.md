@@ -35,12 +35,12 @@ The ratios are of five alternating runs, with four ranks on two cores of a loade
 The last two have short fixes, but the first has none. Whether Python code calls a collective is undecidable, and an error in either direction breaks a program: one gives a wrong sum, the other a hang.
 The wrong guess was that an imprecise answer costs only a wait. The random programs did not show that cost, and ordinary callbacks did at once. The wrappers also changed PyTorch for every back end in the process.
 
-The timer is back, and with it the known issue and its expected failure. `CallbackTest` in tests/system/torch/check_matching.py has a test for each of the three programs.
+The timer is back, and a [later design](call-origins.md) fails the mismatch. `CallbackTest` in tests/system/torch/check_matching.py has a test for each of the three programs.
 
 ## Failing the mismatch without an inspection
 
 The idea: each collective's signature says whether it is called inside a callback and whether it has passed one, and the ranks fail before any result when those two meet.
-It needs the first fact on a rank whose callback ran inline, and nothing supplies that exactly. It was not built; this is from PyTorch's `ivalue_inl.h`.
+It needs the first fact on a rank whose callback ran inline, and nothing supplies that exactly. This is from PyTorch's `ivalue_inl.h`.
 
 | Source of the fact | Why it is not exact |
 | --- | --- |

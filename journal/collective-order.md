@@ -34,7 +34,7 @@ The first version kept one list for each thread, over all groups. An independent
 | The future is a receive's, or another thread took it | Swapped sums | The list is the process's, and has sends and receives too |
 
 A callback of another group's future, or of a receive's, may call a collective or may depend on the next one, and nothing shows which. The collective waits a second for it, and then passes it.
-If that callback calls a collective after all, the group fails. A rank that ran it inline may by then have matched it with the passing collective, and no rank can know that in time. That is a known issue, which [inspecting the callback](callback-inspection.md) did not solve.
+If that callback calls a collective after all, the group fails. A rank that ran it inline may by then have matched it with the passing collective, so the passing rank [first asks the others](call-origins.md). [Inspecting the callback](callback-inspection.md) did not solve that.
 Callbacks can be chained to a running one, so the order is checked at each collective, not only the first.
 
 150 random programs on three ranks and two groups, with chained, nested and late callbacks and random delays, gave no wrong sum. About 5% end with the error.

@@ -21,4 +21,4 @@ A group that fails or is aborted tells libspray so, through a private symbol, an
 ## Cost
 
 After a failure or an abort, an outage of over a second can fail a peer's send that was received.
-NCCL's plug-in cannot tell an abort without an outstanding request from a destruction, so that still waits. So does an abort of a PyTorch group whose destruction has begun to close its endpoints.
+NCCL's plug-in cannot tell an abort without an outstanding request from a destruction, so that still waits.

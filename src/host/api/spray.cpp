@@ -126,6 +126,11 @@ void spray_private_begin_abort(spray_endpoint* endpoint) noexcept {
   endpoint->backend->begin_abort();
 }
 
+void spray_private_set_abort_flag(spray_endpoint* endpoint,
+                                  const std::atomic<bool>* flag) noexcept {
+  endpoint->backend->set_abort_flag(flag);
+}
+
 spray_result spray_get_address(spray_endpoint* endpoint, spray_address* address) {
   return run_call(
       [&] { require_argument(address, "address") = get_backend(endpoint).get_address(); });

@@ -2,6 +2,7 @@
 
 #include <spray/spray.h>
 
+#include <atomic>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -58,8 +59,9 @@ class Backend {
   // Has no effect on a network whose acknowledgements cost the host nothing.
   virtual void defer_acknowledgements() {}
 
-  // See host/api/abort.hpp. Has no effect on a network where a close waits for no peer.
+  // See host/api/abort.hpp. They have no effect on a network where a close waits for no peer.
   virtual void begin_abort() noexcept {}
+  virtual void set_abort_flag(const std::atomic<bool>* /*flag*/) noexcept {}
 
   virtual void plan_drain(const transport::DrainedComponent& component, Picoseconds delay,
                           Picoseconds duration) = 0;

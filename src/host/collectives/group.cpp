@@ -19,6 +19,9 @@ constexpr std::uint64_t make_collective_tag(std::uint64_t phase_number) {
   return (phase_number % UINT32_MAX + 1) << 32;
 }
 
+// No collective has this many lanes.
+constexpr std::uint64_t kOriginTagOffset = UINT32_MAX - 1;
+
 // Returns `failure` if there is no memory for the message.
 std::exception_ptr make_job_error(const Job& job, const std::exception_ptr& failure) noexcept try {
   try {
@@ -78,6 +81,10 @@ void Group::wait_for_collectives() {
 }
 
 void Group::stop_group(StopKind kind, std::string cause) {
+  if (kind == StopKind::kAbort) {
+    peers_.endpoint.shorten_close();
+    std::ranges::for_each(workers_, &LaneWorker::shorten_close);
+  }
   std::unique_lock lock(mutex_);
   if (stop_kind_ == StopKind::kNone) {
     stop_kind_ = kind;
@@ -129,6 +136,7 @@ StopKind Group::run_jobs() {
       if (submitted_jobs_.front().tag) {
         RunningJob& transfer = transfers_.emplace_back(peers_);
         transfer.job = std::move(submitted_jobs_.front());
+        transfer.start_time = Clock::now();
         submitted_jobs_.pop_front();
       } else {
         waiting_collectives_.splice(waiting_collectives_.end(), submitted_jobs_,
@@ -147,10 +155,12 @@ StopKind Group::run_jobs() {
 
 bool Group::advance_jobs() {
   if (!collective_.job && !waiting_collectives_.empty()) {
-    collective_.job = std::move(waiting_collectives_.front());
-    waiting_collectives_.pop_front();
+    start_next_collective();
   }
   bool has_advanced = collective_.job && advance_job(collective_);
+  if (collective_.job) {
+    origin_exchange_.advance_exchange();
+  }
   for (RunningJob& transfer : transfers_) {
     has_advanced |= advance_job(transfer);
   }
@@ -158,10 +168,30 @@ bool Group::advance_jobs() {
   return has_advanced;
 }
 
+void Group::start_next_collective() {
+  const Job& job = collective_.job.emplace(std::move(waiting_collectives_.front()));
+  waiting_collectives_.pop_front();
+  collective_.start_time = Clock::now();
+  origin_exchange_.start_collective(make_collective_tag(phase_count_) + kOriginTagOffset,
+                                    job.origin);
+  if (job.may_start) {
+    origin_exchange_.start_queries();
+  }
+}
+
+bool Group::may_start_job(Job& job) {
+  if (job.may_start && origin_exchange_.find_awaited_rank() == kAnyRank &&
+      job.may_start(origin_exchange_.get_origins())) {
+    job.may_start = nullptr;
+  }
+  return !job.may_start;
+}
+
 bool Group::advance_job(RunningJob& running) {
   Job& job = *running.job;
-  if (running.phase_index == 0) {
-    running.start_time = Clock::now();
+  if (!may_start_job(job)) {
+    check_waiting_job(running);
+    return false;
   }
   bool has_advanced = running.runner.advance_lanes();
   while (is_phase_finished(running)) {
@@ -182,7 +212,8 @@ bool Group::advance_job(RunningJob& running) {
 
 void Group::check_waiting_job(const RunningJob& running) {
   const Job& job = *running.job;
-  const int rank = running.runner.find_awaited_rank();
+  const int rank =
+      job.may_start ? origin_exchange_.find_awaited_rank() : running.runner.find_awaited_rank();
   if (job.timeout && Clock::now() - running.start_time > *job.timeout) {
     throw messaging::GroupError(fmt::format(
         "{} has waited{} until its timeout of {} ms", job.name,

@@ -6,6 +6,7 @@
 
 #include "host/collectives/algorithms.hpp"
 #include "host/collectives/lane_worker.hpp"
+#include "host/collectives/origin_exchange.hpp"
 
 namespace spray::collectives {
 
@@ -21,6 +22,11 @@ struct Job {
   std::optional<std::chrono::milliseconds> timeout = std::nullopt;
   // Makes the job a send or a receive, which starts at once. Collectives run one after another.
   std::optional<std::uint32_t> tag = std::nullopt;
+  CallOrigin origin = {};
+  // If it is set, the collective starts only when all other ranks have called theirs, and it
+  // returns true for their origins. It is polled, and an exception fails the collective on every
+  // rank. The collective must have a message.
+  std::function<bool(std::span<const CallOrigin>)> may_start = {};
 };
 
 // One rank of a group, with a thread that runs its jobs. Thread-safe. After the first failure on
@@ -47,7 +53,7 @@ class Group {
   void wait_for_collectives();
 
   // These fail the unfinished jobs, and return when the endpoints are closed. A close waits until
-  // the peers have their last acknowledgements, which can take the timeout.
+  // the peers have their last acknowledgements, which can take the timeout unless an abort follows.
   void close_group(std::string cause) { stop_group(StopKind::kClose, std::move(cause)); }
   void abort_group(std::string cause) { stop_group(StopKind::kAbort, std::move(cause)); }
 
@@ -70,6 +76,8 @@ class Group {
   // These return whether a step has ended.
   bool advance_jobs();
   bool advance_job(RunningJob& running);
+  void start_next_collective();
+  [[nodiscard]] bool may_start_job(Job& job);
   void start_phase(RunningJob& running);
   [[nodiscard]] bool is_phase_finished(const RunningJob& running);
   void check_waiting_job(const RunningJob& running);
@@ -92,10 +100,12 @@ class Group {
   std::exception_ptr failure_;  // Once it is set, the endpoints are closed and no job is accepted.
   bool is_closed_ = false;
 
+  std::list<LaneWorker> workers_;  // The list is constant.
+
   // These belong to the thread.
-  std::list<LaneWorker> workers_;
   std::list<Job> waiting_collectives_;
   RunningJob collective_{peers_};
+  OriginExchange origin_exchange_{peers_};
   std::list<RunningJob> transfers_;
   std::uint64_t phase_count_ = 0;  // Of all collectives so far.
   Clock::time_point next_peer_check_time_;

@@ -29,6 +29,9 @@ class LaneWorker {
   // Makes the thread close the endpoint, and does not wait for that. The first request counts.
   void request_stop(StopKind kind);
 
+  // See GroupEndpoint. Any thread may call it.
+  void shorten_close() noexcept { peers_.endpoint.shorten_close(); }
+
   // Requests a close, and returns when the endpoint is closed. The result is the thread's error, or
   // null.
   std::exception_ptr join_thread();

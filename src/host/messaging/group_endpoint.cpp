@@ -100,6 +100,15 @@ void GroupEndpoint::post_receive(const Name* source, std::uint64_t tag, std::spa
   use_messenger([&](Messenger& messenger) { messenger.post_receive(receive, source); });
 }
 
+bool GroupEndpoint::has_unexpected_message(std::uint64_t tag) {
+  bool has_message = false;
+  use_messenger([&](const Messenger& messenger) {
+    has_message = messenger.has_unexpected_message(
+        {.buffer = {}, .kind = OperationKind::kReceive, .is_tagged = true, .tag = tag});
+  });
+  return has_message;
+}
+
 // A group sends only tagged messages, so the peek finds none.
 bool GroupEndpoint::has_peer_ended(const Name& peer) {
   bool has_ended = false;
@@ -174,6 +183,7 @@ void GroupEndpoint::abort_messenger() noexcept {
 }
 
 void GroupEndpoint::close_messenger() noexcept {
+  messenger_->set_abort_flag(is_close_shortened_);
   messenger_->abort_channels(kFailureReportTimeout);
   messenger_.reset();
   has_failed_ = true;

@@ -58,6 +58,9 @@ class GroupEndpoint {
   void post_receive(const Name* source, std::uint64_t tag, std::span<std::byte> buffer,
                     Request& request);
 
+  // Whether a receive from any peer would match at once.
+  [[nodiscard]] bool has_unexpected_message(std::uint64_t tag);
+
   // Repeated calls detect a dead peer, as a receive from it does, but fail nothing.
   [[nodiscard]] bool has_peer_ended(const Name& peer);
 
@@ -69,6 +72,8 @@ class GroupEndpoint {
   void close_group(const char* cause) noexcept;
   void fail_group(const char* cause) noexcept;
   void fail_group(std::exception_ptr error) noexcept;
+  // Makes a close that has begun, or a later one, as short as that of a failure. It does not wait.
+  void shorten_close() noexcept { is_close_shortened_ = true; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
  private:
@@ -81,6 +86,7 @@ class GroupEndpoint {
   [[noreturn]] void throw_failure() const;
   bool make_background_progress();
 
+  std::atomic<bool> is_close_shortened_ = false;
   std::mutex mutex_;  // Guards the members up to `failure_`.
   CompletionList completions_;
   std::optional<Messenger> messenger_;  // Absent after a failure.

@@ -161,6 +161,12 @@ void Messenger::begin_abort() noexcept {
   }
 }
 
+void Messenger::set_abort_flag(const std::atomic<bool>& flag) noexcept {
+  if (endpoint_) {
+    spray_private_set_abort_flag(endpoint_->get_handle(), &flag);
+  }
+}
+
 void Messenger::abort_channels(std::chrono::nanoseconds timeout) noexcept try {
   run_or_terminate([&] {
     const auto deadline = std::chrono::steady_clock::now() + timeout;

@@ -46,6 +46,7 @@ class Messenger {
 
   // See host/api/abort.hpp.
   void begin_abort() noexcept;
+  void set_abort_flag(const std::atomic<bool>& flag) noexcept;
 
   // Fails every channel, and waits at most `timeout` until the peers that had not failed know it,
   // or have ended.
@@ -74,6 +75,11 @@ class Messenger {
 
   // A null `source` stands for every peer.
   void post_receive(const Operation& receive, const Name* source);
+
+  // Whether `receive` would match a message of any peer. Unlike a peek, it has no effect.
+  [[nodiscard]] bool has_unexpected_message(const Operation& receive) const {
+    return matcher_.find_message(receive, std::nullopt) != nullptr;
+  }
 
   // Throws InputError if the context of a claim is null or in use.
   void peek_message(const Operation& receive, const Name* source, PeekAction action);

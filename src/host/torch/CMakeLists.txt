@@ -36,7 +36,7 @@ target_link_options(spray_torch PRIVATE
 spray_optimize_for_build_time(spray_torch)
 
 set(metadata_directory spray_torch.dist-info)
-foreach(name IN ITEMS __init__.py rendezvous.py)
+foreach(name IN ITEMS __init__.py callback_labels.py rendezvous.py)
   configure_file(spray_torch/${name} ${package_root}/spray_torch/${name} COPYONLY)
 endforeach()
 foreach(name IN ITEMS METADATA RECORD entry_points.txt)

@@ -107,13 +107,17 @@ WorkPointer Backend::submit_collective(OpType type, const std::string& detail, T
                                        std::vector<Phase> phases) {
   timeout = timeout == c10d::kUnsetTimeout ? options_->timeout : timeout;
   const auto work = c10::make_intrusive<Work>(rank_, type, outputs, timeout, group_);
-  work->wait_for_order();
+  const bool has_message = !phases.empty();
+  collectives::Job job{
+      .name = c10d::opTypeToString(type) + detail,
+      .phases = bind_phases(std::move(phases), std::move(outputs), std::move(inputs)),
+      .finish = [work](const std::exception_ptr& error) { work->finish_work(error); },
+      .timeout = timeout};
+  if (has_message) {
+    work->wait_for_order(job);
+  }
   work->set_sequence_number(++collective_count_);
-  group_->submit_job(
-      {.name = c10d::opTypeToString(type) + detail,
-       .phases = bind_phases(std::move(phases), std::move(outputs), std::move(inputs)),
-       .finish = [work](const std::exception_ptr& error) { work->finish_work(error); },
-       .timeout = timeout});
+  group_->submit_job(std::move(job));
   return work;
 }
 

@@ -1,7 +1,9 @@
 #include "host/torch/callback_order.hpp"
 
+#include <algorithm>
 #include <condition_variable>
 #include <list>
+#include <map>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -18,9 +20,12 @@ struct PendingFuture {
   GroupId group = nullptr;
   std::thread::id creator = std::this_thread::get_id();
   bool is_running = false;
-  GroupId requested_group = nullptr;      // While the callbacks wait to call a collective on it.
-  std::set<GroupId> ordered_groups;       // Those on which the callbacks have called a collective.
-  std::set<GroupId> unordered_groups;     // Those on which a collective has passed the callbacks.
+  bool has_finished = false;
+  GroupId requested_group = nullptr;   // While the callbacks wait to call a collective on it.
+  std::set<GroupId> ordered_groups;    // Those on which the callbacks have called a collective.
+  std::set<GroupId> unordered_groups;  // Those on which a collective has passed the callbacks.
+  // The registry's `attachment_count` when a collective of each group last passed the callbacks.
+  std::map<GroupId, std::uint64_t> passed_attachment_counts;
   std::shared_ptr<PendingFuture> parent;  // Null unless a callback that still runs has created it.
   FutureList children;
   FutureList::iterator position;  // Among the parent's children, or else in `root_futures`.
@@ -32,6 +37,8 @@ using FuturePredicate = c10::function_ref<bool(const PendingFuture&)>;
 
 // The wait for a callback that need not precede the collective, and may depend on it.
 constexpr std::chrono::seconds kOptionalWaitTimeout{1};
+
+constexpr int kCodeHashShift = 32;  // In a CallbackLabel.
 
 constexpr const char* kTimeoutCause =
     "a collective has waited for the callback of an earlier future until its timeout";
@@ -45,10 +52,19 @@ struct Registry {
   std::mutex mutex;  // Guards every PendingFuture.
   std::condition_variable state_change;
   FutureList root_futures;
+  std::uint64_t attachment_count = 0;
+  std::map<std::uint32_t, std::uint32_t> attachment_counts_by_code;
 };
 Registry* registry = new Registry;
 
 thread_local std::shared_ptr<PendingFuture> running_future;
+thread_local CallbackLabel running_label = 0;
+
+// The callbacks that a collective is the first of its group to pass.
+struct PassedCallbacks {
+  FutureList futures;
+  bool has_wait_expired = false;
+};
 
 // Future is final, and does not tell whether it has callbacks. An explicit instantiation may name
 // its private members.
@@ -104,7 +120,7 @@ class CallbackWait {
 
   // Afterwards the remaining callbacks may call no collective on `group`.
   bool wait_and_pass(GroupId group, std::chrono::milliseconds timeout, FuturePredicate is_required,
-                     FuturePredicate is_optional) {
+                     FuturePredicate is_optional, PassedCallbacks& passed) {
     const auto has_optional = [&] {
       return find_future([&](const PendingFuture& pending) {
                return !pending.unordered_groups.contains(group) && is_optional(pending);
@@ -120,10 +136,17 @@ class CallbackWait {
       }
       has_expired =
           !registry->state_change.wait_for(lock_, kOptionalWaitTimeout, std::not_fn(has_optional));
+      passed.has_wait_expired |= has_expired;
     }
     for (const std::shared_ptr<PendingFuture>& pending : get_children(parent_)) {
       if (pending.get() != self_ && may_call_collective(*pending)) {
         mark_unordered(*pending, group);
+        // A callback can be chained to a passed one at any time.
+        const std::uint64_t count = registry->attachment_count + 1;
+        if (pending->requested_group == nullptr &&
+            std::exchange(pending->passed_attachment_counts[group], count) != count) {
+          passed.futures.push_back(pending);
+        }
       }
     }
     return true;
@@ -148,7 +171,7 @@ class CallbackWait {
 // Nothing shows whether they were attached before those of its siblings, so only one of the two may
 // call a collective, unless each uses its future's own group.
 const char* request_order(std::unique_lock<std::mutex>& lock, PendingFuture& pending, GroupId group,
-                          std::chrono::milliseconds timeout) {
+                          std::chrono::milliseconds timeout, PassedCallbacks& passed) {
   for (const std::shared_ptr<PendingFuture>& other : get_children(pending.parent)) {
     const bool are_separate =
         group == pending.group && other->requested_group == other->group && other->group != group;
@@ -171,13 +194,33 @@ const char* request_order(std::unique_lock<std::mutex>& lock, PendingFuture& pen
               [&](const PendingFuture& other) {
                 return is_possible() && other.creator == pending.creator &&
                        other.requested_group == nullptr;
-              });
+              },
+              passed);
   pending.requested_group = nullptr;
   if (!has_returned || !is_possible()) {
     return has_returned ? kUnorderedCause : kTimeoutCause;
   }
   pending.ordered_groups.insert(group);
   return nullptr;
+}
+
+// Job::may_start of a collective with `label`. A rank that calls from another callback may be in
+// one of the passed ones. A rank may also have called directly, after it has sent the message that
+// such a callback waits for, so the optional wait counts from the last rank's call.
+bool may_pass_callbacks(const PassedCallbacks& passed, CallbackLabel label,
+                        std::span<const collectives::CallOrigin> origins) {
+  // Concurrent threads can attach the same code in another order on each rank.
+  const int ignored_bit_count = passed.has_wait_expired ? 0 : kCodeHashShift;
+  bool has_recent_call = false;
+  for (const collectives::CallOrigin& origin : origins) {
+    if (origin.label != 0 && (origin.label ^ label) >> ignored_bit_count != 0) {
+      throw messaging::GroupError(kUnorderedCause);
+    }
+    has_recent_call |= std::chrono::steady_clock::now() < origin.time + kOptionalWaitTimeout;
+  }
+  const std::lock_guard lock(registry->mutex);
+  return !passed.has_wait_expired || !has_recent_call ||
+         std::ranges::all_of(passed.futures, &PendingFuture::has_finished);
 }
 
 }  // namespace
@@ -215,6 +258,7 @@ void run_callbacks(const std::shared_ptr<PendingFuture>& pending,
   futures.splice(pending->position, pending->children);
   futures.erase(pending->position);
   pending->parent.reset();
+  pending->has_finished = true;
   registry->state_change.notify_all();
 }
 
@@ -226,15 +270,17 @@ const char* wait_for_group_callbacks(GroupId group, std::chrono::milliseconds ti
                                                                                     : kTimeoutCause;
 }
 
-const char* order_collective(GroupId group, std::chrono::milliseconds timeout) {
+const char* order_collective(GroupId group, std::chrono::milliseconds timeout,
+                             collectives::Job& job) {
   const InterpreterLockRelease release;
   std::unique_lock lock(registry->mutex);
+  PassedCallbacks passed;
   for (std::shared_ptr<PendingFuture> pending = running_future; pending;
        pending = pending->parent) {
     if (pending->unordered_groups.contains(group)) {
       return kUnorderedCause;
     }
-    if (const char* cause = request_order(lock, *pending, group, timeout)) {
+    if (const char* cause = request_order(lock, *pending, group, timeout, passed)) {
       return cause;
     }
   }
@@ -247,8 +293,27 @@ const char* order_collective(GroupId group, std::chrono::milliseconds timeout) {
               },
               [&](const PendingFuture& other) {
                 return other.group != group && other.creator == std::this_thread::get_id();
-              });
+              },
+              passed);
+  job.origin = {running_label, std::chrono::steady_clock::now()};
+  if (passed.has_wait_expired) {
+    job.origin.time -= kOptionalWaitTimeout;
+  }
+  if (!passed.futures.empty()) {
+    job.may_start = std::bind_front(may_pass_callbacks, std::move(passed), running_label);
+  }
   return has_returned ? nullptr : kTimeoutCause;
+}
+
+CallbackLabel record_attachment(std::uint32_t code_hash) {
+  const std::lock_guard lock(registry->mutex);
+  ++registry->attachment_count;
+  return CallbackLabel{code_hash} << kCodeHashShift |
+         ++registry->attachment_counts_by_code[code_hash];
+}
+
+CallbackLabel exchange_callback_label(CallbackLabel label) {
+  return std::exchange(running_label, label);
 }
 
 void forget_pending_futures() {

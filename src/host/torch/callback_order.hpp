@@ -5,6 +5,8 @@
 #include <chrono>
 #include <memory>
 
+#include "host/collectives/group.hpp"
+
 // Ranks match collectives by their order, and a future's callback may call one. A callback runs in
 // the thread that attaches it if the future is complete, and otherwise on a thread of its own, so
 // ranks differ in that. These functions give every rank the order of the first case: a callback's
@@ -31,8 +33,20 @@ void run_callbacks(const std::shared_ptr<PendingFuture>& pending,
                                                    std::chrono::milliseconds timeout);
 
 // Precedes a collective of `group`, and has the same result. It also waits for other callbacks, but
-// only briefly, since those may depend on this collective. They may then call none on `group`.
-[[nodiscard]] const char* order_collective(GroupId group, std::chrono::milliseconds timeout);
+// only briefly, since those may depend on this collective. They may then call none on `group`. It
+// sets `job.origin`, and `job.may_start` if another rank may have run such a callback already.
+[[nodiscard]] const char* order_collective(GroupId group, std::chrono::milliseconds timeout,
+                                           collectives::Job& job);
+
+// Identifies a Python callback across the ranks: the hash of its code, and below that the number of
+// the attachments of that code so far. It is 0 outside a callback.
+using CallbackLabel = std::uint64_t;
+
+// Precedes the attachment of a callback to any future.
+[[nodiscard]] CallbackLabel record_attachment(std::uint32_t code_hash);
+
+// Sets the label of the callback that this thread runs, and returns the previous one.
+CallbackLabel exchange_callback_label(CallbackLabel label);
 
 // For a forked child, which has none of the callbacks' threads.
 void forget_pending_futures();

@@ -90,6 +90,8 @@ c10::intrusive_ptr<c10d::Backend> create_backend(int rank, std::size_t thread_co
 
 PYBIND11_MODULE(_backend, module) {
   module.def("create_backend", create_backend);
+  module.def("record_attachment", record_attachment);
+  module.def("exchange_callback_label", exchange_callback_label);
   // Any exit handler may call a collective. The interpreter releases the handlers' arguments when
   // all have run, and before its finalization.
   python::module_::import("atexit").attr("register")(python::module_::import("builtins").attr("id"),

@@ -17,8 +17,8 @@ void Work::abort_group(std::string cause) const {
   }
 }
 
-void Work::wait_for_order() const {
-  if (const char* cause = order_collective(group_id_, timeout_)) {
+void Work::wait_for_order(collectives::Job& job) const {
+  if (const char* cause = order_collective(group_id_, timeout_, job)) {
     abort_group(cause);
   }
 }

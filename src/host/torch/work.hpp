@@ -20,7 +20,7 @@ class Work final : public c10d::Work {
         group_id_(group.get()) {}
 
   // Waits for the callbacks that precede this collective, or else aborts the group.
-  void wait_for_order() const;
+  void wait_for_order(collectives::Job& job) const;
   void set_sequence_number(std::uint64_t number) { sequence_number_ = number; }
   void set_source_rank(int rank) { source_rank_ = rank; }
   // It is Job::finish.

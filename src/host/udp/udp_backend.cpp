@@ -189,6 +189,8 @@ class UdpBackend final : public backend::Backend {
     }
   }
 
+  void set_abort_flag(const std::atomic<bool>* flag) noexcept override { abort_flag_ = flag; }
+
   spray_counters get_counters() override {
     const auto lock = lock_driver();
     return driver_.get_counters();
@@ -285,8 +287,13 @@ class UdpBackend final : public backend::Backend {
       const auto lock = lock_driver();
       run_driver([this] {
         driver_.begin_close();
+        const std::atomic<bool>* abort_flag = abort_flag_;
         while (const std::optional<WallTime> deadline = driver_.continue_close()) {
           sleep_until(*deadline, true);
+          if (abort_flag != nullptr && *abort_flag) {
+            abort_flag = nullptr;
+            driver_.begin_abort();
+          }
         }
       });
     } catch (const std::exception&) {
@@ -333,6 +340,7 @@ class UdpBackend final : public backend::Backend {
   std::atomic<WallTime> last_hold_time_ = WallTime::min();  // Or up to kHoldMemory / 2 earlier.
   std::atomic<bool> defers_acknowledgements_ = false;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<const std::atomic<bool>*> abort_flag_ = nullptr;
   FileDescriptor wake_event_;
   std::thread thread_;
 };

@@ -28,6 +28,12 @@ def view_bytes(tensor: torch.Tensor) -> torch.Tensor:
     return tensor.contiguous().view(torch.uint8)
 
 
+def make_complete_future() -> Any:
+    future: Any = torch.futures.Future()
+    future.set_result(None)
+    return future
+
+
 class OverlapTest(unittest.TestCase):
     def test_all_gather_into_one_scratch_tensor(self) -> None:
         inputs = stack_ranks(COUNT)
@@ -367,8 +373,80 @@ class CallbackTest(unittest.TestCase):
         dist.barrier()
 
 
-class KnownIssueCallbackTest(unittest.TestCase):
-    @unittest.expectedFailure
+class LateCallbackTest(unittest.TestCase):
+    """A collective passes a callback on rank 0, which the other ranks need not do."""
+
+    def setUp(self) -> None:
+        self.group, self.token = dist.new_group(), torch.zeros(1)
+        self.wrong_sums: list[tuple[int, object]] = []
+        self.call_results: list[bool] = []
+
+    def check_sum(self, value: int) -> None:
+        total = torch.tensor([value])
+        try:
+            dist.all_reduce(total, group=self.group)
+        except RuntimeError:
+            self.call_results.append(False)
+            return
+        self.call_results.append(True)
+        if total.item() != 4 * value:
+            self.wrong_sums.append((value, total.item()))
+
+    def start_late_future(self) -> Any:
+        """It is complete at once, except on rank 0."""
+        if RANK == 0:
+            return dist.irecv(self.token, 1).get_future()
+        return make_complete_future()
+
+    def finish_late_future(self, result: Any) -> None:
+        dist.barrier()
+        if RANK == 1:
+            dist.send(self.token, 0)
+        result.wait()
+        dist.barrier()
+        self.assertEqual(self.wrong_sums, [])
+
+    def test_two_different_callbacks_are_not_swapped(self) -> None:
+        result = self.start_late_future().then(lambda _: self.check_sum(1))
+        make_complete_future().add_done_callback(lambda _: self.check_sum(100))
+        self.finish_late_future(result)
+
+    def test_callbacks_of_one_loop_are_not_swapped(self) -> None:
+        futures = {1: self.start_late_future(), 100: make_complete_future()}
+        results = [
+            future.then(lambda _, value=value: self.check_sum(value))
+            for value, future in futures.items()
+        ]
+        self.finish_late_future(results[0])
+
+    def test_callback_that_is_chained_to_a_passed_one_is_not_swapped(self) -> None:
+        passed = self.start_late_future().then(lambda _: None)
+        self.check_sum(10)
+        self.assertEqual(self.call_results, [True])
+        result = passed.then(lambda _: self.check_sum(1))
+        self.check_sum(100)
+        self.finish_late_future(result)
+
+    def test_direct_call_after_a_late_send_is_not_swapped(self) -> None:
+        if RANK == 0:
+            result = dist.irecv(self.token, 1).get_future().then(lambda _: self.check_sum(1))
+        else:
+            if RANK == 1:
+                time.sleep(2)  # Rank 0 has then passed its callback.
+                dist.send(self.token, 0)
+            self.check_sum(1)
+        self.check_sum(100)
+        if RANK == 0:
+            result.wait()
+        self.assertEqual(self.wrong_sums, [])
+
+    def test_callbacks_may_call_collectives_beside_a_passed_one(self) -> None:
+        result = self.start_late_future().then(lambda _: None)
+        for value in (1, 10, 100):
+            make_complete_future().then(lambda _, value=value: self.check_sum(value))
+        self.finish_late_future(result)
+        self.assertEqual(self.call_results, [True] * 3)
+
     def test_collective_that_passes_a_receive_callback_has_no_wrong_sum(self) -> None:
         """Rank 0's message arrives only after its all-reduce. The other ranks' callbacks ran first."""
         group, token = dist.new_group(), torch.zeros(1)
@@ -387,6 +465,27 @@ class KnownIssueCallbackTest(unittest.TestCase):
             dist.send(token, 0)
         with contextlib.suppress(RuntimeError):
             result.wait()
+        dist.barrier()
+        self.assertIn((second if RANK == 0 else first).item(), (400, 100) if RANK == 0 else (4, 1))
+
+
+class KnownIssueCallbackTest(unittest.TestCase):
+    @unittest.expectedFailure
+    def test_direct_call_before_the_send_has_no_wrong_sum(self) -> None:
+        """Only the callback's code differs from a program that must succeed."""
+        group, token = dist.new_group(), torch.zeros(1)
+        first, second = torch.tensor([1]), torch.tensor([100])
+        if RANK == 0:
+            future = dist.irecv(token, 1).get_future()
+            result = future.then(lambda _: dist.all_reduce(first, group=group))
+        with contextlib.suppress(RuntimeError):
+            dist.all_reduce(second if RANK == 0 else first, group=group)
+        dist.barrier()
+        if RANK == 1:
+            dist.send(token, 0)
+        if RANK == 0:
+            with contextlib.suppress(RuntimeError):
+                result.wait()
         dist.barrier()
         self.assertIn((second if RANK == 0 else first).item(), (400, 100) if RANK == 0 else (4, 1))
 

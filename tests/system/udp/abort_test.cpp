@@ -87,6 +87,15 @@ TEST_F(OneWayOutageTest, SlowCloseWaitsUntilThePeerHasItsAcknowledgement) {
   wait_until([&] { return last_send_.is_done.load(); });
 }
 
+TEST_F(OneWayOutageTest, SlowAbortEndsACloseThatHasBegun) {
+  const std::future close = std::async(std::launch::async, [&] { group_.close_group("test"); });
+  ASSERT_EQ(close.wait_for(2s), std::future_status::timeout);
+
+  const std::future abort = std::async(std::launch::async, [&] { group_.abort_group("test"); });
+
+  EXPECT_EQ(abort.wait_for(test::kTestTimeout), std::future_status::ready);
+}
+
 TEST(AbortTest, DoesNotRepeatTheReportToAnEndedPeer) {
   const EndpointSettings settings = EndpointSettings::read_environment(nullptr, 500);
   const Name ended_peer = GroupEndpoint(settings).get_name();
