@@ -1,6 +1,6 @@
-# Two starts of one run can both finish
+# Two starts of one run could both finish
 
-Found by an independent test of 0.4.0, whose script lost a fault once in about 90 runs. Open.
+Found by an independent test of 0.4.0, whose script lost a fault once in about 90 runs.
 
 ## Symptom
 
@@ -9,15 +9,27 @@ One worker, whose disk was full meanwhile, restarts and returns to the first. Th
 
 ## Cause
 
-Inferred from the code, and from a variant of the script that cuts the links right after the workers' first votes: it loses the fault in 5 of 12 runs, also before the latest changes.
-
 The first coordinator names its first voters when most workers are connected, here two workers and its directory. Neither worker gets that record, so the second coordinator finds none and starts a run of its own.
-One worker and the directory are then a majority of the first run's voters, but not of its workers.
+One worker and the directory are then a majority of the first run's voters, but not of its workers. The model had begun with one set of voters that everyone had stored, so it could not show this.
 
-## Next
+## Fix
 
-A run that may replace a lost one should count as established, and commit, only once most of the expected workers have stored its record. That needs the model check and the voting campaign again.
+Two starts have different voters, and share only the workers. So they now agree on those, by one instance of Paxos whose value is the start: see *tentative* in [the protocol](../../src/cluster/takeover.md#decisions).
 
-## Test
+| Option | Result |
+| --- | --- |
+| Count a start as established once most workers have stored it | The first plan, and wrong. A successor that sees two starts, neither with the mark yet, can continue the one that lost, since a restart gives that the higher epoch. It is the model's defect `NO_ACCEPTED_EPOCH` |
+| Prefer the later start, or keep a stage without its epoch | Rejected on paper: two starts can reach the same stage, and either can be the established one |
+| Wait for all workers whenever two starts are seen | Rejected on paper: the other start may be established in its directory alone. It also needs a person after one loss |
+| Two rounds, and the epoch of the first in the record | Chosen |
 
-None yet. The variant depends on a race, and an expected failure has to fail every time.
+A tentative start also supersedes nothing, which would hide the other from a successor.
+
+**Cost.** A first start with `--resume` waits for two more synced writes on most workers, or one `--worker-timeout` if a disk hangs. If half of the workers are lost before that, it takes no fault and does not finish until they return.
+
+## Tests
+
+`RecordConsensusTest.AStartDecidesNothingUntilMostWorkersHaveStoredIt` and `RecordSurveyTest.OfTwoStartsTheEstablishedOrLastAcceptedOneContinues`.
+A variant of the script, which cuts the links right after the workers' first votes, lost the fault in 7 of 12 runs before and in 0 of 20 after.
+
+`tests/model/first_start.pml` has no violation in 4.0 million states with three elections, and each of its three planted defects has one.

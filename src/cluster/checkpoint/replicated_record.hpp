@@ -68,13 +68,21 @@ struct ReplicatedRecord {
   // Earlier runs of another --join, which a worker held before it stored this record.
   std::vector<RecordKey> unresolved_keys;
   std::uint64_t discard_epoch = 0;  // It adopts no run whose coordinators all had a lower epoch.
+  // Of a tentative run: the last epoch in which most of the expected workers had stored it. A voter
+  // keeps the highest that it has seen.
+  std::uint64_t accepted_epoch = 0;
+
+  // Whether another coordinator's start of the same run may still replace it.
+  [[nodiscard]] bool is_tentative() const {
+    return adopts_records != 0 && is_established == 0 && role.empty() && stage != RunStage::kEnded;
+  }
 
   template <typename Archive>
   void visit_state(Archive& archive) {
     archive(key, version, scenario_checksum, role, directory_ids, expected_worker_count,
             injected_faults, build_id, progress, stage, voter_ids, next_voter_ids, lineage_id,
             is_established, has_several_addresses, start_epoch, adopts_records, superseded_keys,
-            concurrent_keys, unresolved_keys, discard_epoch);
+            concurrent_keys, unresolved_keys, discard_epoch, accepted_epoch);
   }
 };
 

@@ -38,6 +38,7 @@ Vote Voter::accept_record(ReplicatedRecord record) {
     if (state_.record.stage == RunStage::kEnded && record.stage == RunStage::kSealed) {
       record.stage = RunStage::kEnded;
     }
+    record.accepted_epoch = std::max(record.accepted_epoch, state_.record.accepted_epoch);
     state_.record = std::move(record);
     is_saved_ = false;
   }

@@ -156,14 +156,39 @@ bool RecordConsensus::can_start_without_voters(const ReplicatedRecord* record) c
          (has_own_record && !survey_.get_query().is_directory_lost);
 }
 
+bool RecordConsensus::is_worker_majority(std::size_t worker_count) const {
+  return 2 * worker_count > options_.expected_worker_count || options_.expected_worker_count == 0;
+}
+
 bool RecordConsensus::has_most_workers() const {
-  return has_all_workers() || 2 * publisher_.get_voters().size() > options_.expected_worker_count;
+  return is_worker_majority(publisher_.get_voters().size());
 }
 
 // Until a worker has the record, most workers may have started the run again elsewhere.
 bool RecordConsensus::lacks_first_majority() const {
-  return record_->voter_ids.empty() && record_->stage != RunStage::kEnded &&
-         record_->adopts_records != 0 && record_->is_established == 0 && !has_most_workers();
+  return record_->voter_ids.empty() && record_->is_tentative() && !has_most_workers();
+}
+
+bool RecordConsensus::awaits_establishment() const {
+  return record_->is_tentative() && !record_->voter_ids.empty() && !options_.is_single_coordinator;
+}
+
+// The first voters can be a minority of the workers, so two starts agree on the workers instead.
+// Returns true once most of them have stored the record in this epoch, and then that fact.
+bool RecordConsensus::advance_establishment() {
+  const auto has_record = [this](const auto& entry) {
+    return entry.second.vote.key == key_ && has_stored(entry.second.vote, voters_revision_);
+  };
+  if (!is_worker_majority(
+          static_cast<std::size_t>(std::ranges::count_if(publisher_.get_voters(), has_record)))) {
+    return false;
+  }
+  const std::uint64_t epoch = record_->version.fencing_epoch;
+  if (std::exchange(record_->accepted_epoch, epoch) == epoch) {
+    return true;
+  }
+  voters_revision_ = publish_record();
+  return false;
 }
 
 void RecordConsensus::request_votes(std::uint64_t fencing_epoch) {
@@ -316,6 +341,9 @@ void RecordConsensus::update_voters() {
     return has_stored(vote, voters_revision_);
   };
   if (!is_first && has_quorum(*record_, has_current_voters)) {
+    if (awaits_establishment() && !advance_establishment()) {
+      return;
+    }
     const bool was_established = std::exchange(record_->is_established, 1) != 0;
     if (!record_->next_voter_ids.empty()) {
       publish_voters(record_->next_voter_ids, {});
@@ -352,7 +380,7 @@ bool RecordConsensus::has_connected_quorum() const {
     return !lacks_first_majority() &&
            (!publisher_.get_voters().empty() || options_.expected_worker_count == 0);
   }
-  return has_quorum(*record_, is_any_vote);
+  return !awaits_establishment() && has_quorum(*record_, is_any_vote);
 }
 
 bool RecordConsensus::awaits_voter_ids() const {
@@ -363,7 +391,7 @@ bool RecordConsensus::awaits_voter_ids() const {
 }
 
 bool RecordConsensus::is_committed(std::uint64_t revision) const {
-  return (!lacks_first_majority() &&
+  return (!lacks_first_majority() && !awaits_establishment() &&
           has_quorum(*record_, [&](const Vote& vote) { return has_stored(vote, revision); })) ||
          (options_.is_single_coordinator && !publisher_.awaits_votes());
 }
@@ -381,7 +409,7 @@ bool RecordConsensus::is_durable(std::uint64_t revision) const {
     has_other_machine |= voter.is_on_other_machine;
     has_remote_copy |= voter.is_on_other_machine && has_copy(voter.vote);
   }
-  return has_quorum(*record_, has_copy) && has_remote_copy == has_other_machine;
+  return !awaits_establishment() && has_quorum(*record_, has_copy) && has_remote_copy == has_other_machine;
 }
 
 void RecordConsensus::remove_directory_vote() {

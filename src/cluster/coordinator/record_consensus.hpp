@@ -80,8 +80,10 @@ class RecordConsensus {
 
   [[nodiscard]] bool has_voters() const { return survey_.get_query().role.empty(); }
   [[nodiscard]] bool has_all_workers() const;
+  [[nodiscard]] bool is_worker_majority(std::size_t worker_count) const;
   [[nodiscard]] bool has_most_workers() const;
   [[nodiscard]] bool lacks_first_majority() const;
+  [[nodiscard]] bool awaits_establishment() const;
   [[nodiscard]] const ReplicatedRecord* find_newest_record() const;
   [[nodiscard]] std::vector<std::uint64_t> list_voter_ids(const VoterPredicate& is_selected) const;
   [[nodiscard]] bool has_quorum(const ReplicatedRecord& record,
@@ -91,6 +93,7 @@ class RecordConsensus {
   [[nodiscard]] bool has_lost_all_voters(const ReplicatedRecord& record) const;
   [[nodiscard]] bool can_start_without_voters(const ReplicatedRecord* record) const;
   [[nodiscard]] std::vector<std::uint64_t> choose_voters() const;
+  bool advance_establishment();
   void request_votes(std::uint64_t fencing_epoch);
   void win_election(bool keeps_voters);
   void publish_voters(std::vector<std::uint64_t> ids, std::vector<std::uint64_t> next_ids);
@@ -107,7 +110,7 @@ class RecordConsensus {
   std::uint64_t directory_epoch_ = 0;                  // Of the directory's record at the start.
   std::optional<std::uint64_t> directory_lineage_id_;  // The same.
   std::optional<ReplicatedRecord> record_;             // Set by the election.
-  std::uint64_t voters_revision_ = 1;  // The last that changed the voters, or the first.
+  std::uint64_t voters_revision_ = 1;  // The last that changed the voters or accepted_epoch.
   bool reaches_all_holders_ = true;
 };
 

@@ -91,6 +91,7 @@ void RecordSurvey::add_record(const ReplicatedRecord& record) {
     covered_epoch = entry->second.progress.empty() ? 0 : entry->first.fencing_epoch;
     ++entry;
   }
+  run.accepted_epoch = std::max(run.accepted_epoch, record.accepted_epoch);
   run.has_directory_name |= std::ranges::count(record.directory_ids, query_.directory_id) != 0;
 }
 
@@ -152,7 +153,7 @@ bool RecordSurvey::is_superseded(const Run& run) const {
     const bool is_borrower =
         !other_run.has_own_address && (!run.waiting_worker_ids.empty() ||
                                        2 * other_run.holder_ids.size() <= run.holder_ids.size());
-    return other_run.is_match() && other.version.fencing_epoch > record.version.fencing_epoch &&
+    return other_run.is_match() && !other.is_tentative() && other.version.fencing_epoch > record.version.fencing_epoch &&
            !is_borrower && std::ranges::count(record.concurrent_keys, other.key) == 0 &&
            (std::ranges::count(other.superseded_keys, record.key) != 0 ||
             (record.start_epoch == 0 &&
@@ -194,15 +195,17 @@ std::vector<RecordKey> RecordSurvey::list_unresolved_keys(std::uint64_t start_ep
 
 RecordKey RecordSurvey::select_key() const {
   const RecordKey new_key{query_.run_id, query_.directory_id};
-  std::tuple<bool, bool, bool, bool, RecordVersion, RecordKey> best_priority{
-      false, false, false, false, {}, runs_.contains(new_key) ? copy_key_ : new_key};
+  std::tuple<bool, bool, std::uint64_t, bool, bool, RecordVersion, RecordKey> best_priority{
+      false, false, 0, false, false, {}, runs_.contains(new_key) ? copy_key_ : new_key};
   const auto consider_run = [&](const RecordKey& key, bool is_own_run) {
     const Run& run = runs_.at(key);
+    const ReplicatedRecord& newest = run.get_newest();
     const bool is_awaited = 2 * run.waiting_worker_ids.size() > worker_ids_.size();
     best_priority =
         std::max(best_priority,
                  {is_own_run, is_own_run && run.waiting_worker_ids.contains(kOutputDirectoryId),
-                  is_awaited, run.has_own_address, run.get_newest().version, key});
+                  newest.is_tentative() ? run.accepted_epoch : UINT64_MAX,
+                  is_awaited, run.has_own_address, newest.version, key});
   };
   for (const auto& [key, run] : runs_) {
     if (key.run_id == query_.run_id && run.is_match() && !run.is_live_elsewhere()) {

@@ -97,6 +97,7 @@ class RecordSurvey {
     std::map<RecordVersion, ReplicatedRecord, std::greater<>> records;
     std::set<std::uint64_t> waiting_worker_ids;  // They have it in memory.
     std::set<std::uint64_t> holder_ids;
+    std::uint64_t accepted_epoch = 0;  // The highest of any record.
     bool has_directory_name = false;
     bool has_own_address = false;  // A holder got it with its present --join.
     // The runs of this --join in the state directories that have it from another.

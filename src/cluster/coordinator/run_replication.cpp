@@ -148,7 +148,7 @@ bool RunReplication::relate_other_runs() {
     has_changed |= key != record.key && add_key(record.concurrent_keys, key);
   }
   for (const RecordKey& key : survey.list_superseding_keys(record.key)) {  // It has outlived them.
-    has_changed |= add_key(record.concurrent_keys, key);
+    has_changed |= !record.is_tentative() && add_key(record.concurrent_keys, key);
   }
   if (record.adopts_records != 0) {
     for (const RecordKey& key : survey.list_unresolved_keys(record.start_epoch)) {
@@ -163,7 +163,7 @@ bool RunReplication::relate_other_runs() {
     }
     const bool adopts_faults = adopts_faults_of(key);
     // Two coordinators have started the run at once, and the other may have a majority.
-    if (adopts_faults && record.is_established == 0 && record.injected_faults.empty() &&
+    if (adopts_faults && record.is_tentative() && record.injected_faults.empty() &&
         record.version.revision != 0) {
       throw FencedError("a worker holds another start of this run; take it over with --resume");
     }
@@ -263,7 +263,12 @@ bool RunReplication::take_over_run() {
     }
   }
   finish_restore_if_done();
-  return !restored_progress_;
+  if (restored_progress_ || !consensus_.get_record().is_tentative()) {
+    return !restored_progress_;
+  }
+  // A run that starts once it is established takes faults at once, and survives any minority.
+  consensus_.update_voters();
+  return !consensus_.get_record().is_tentative() || !awaits_replies();
 }
 
 void RunReplication::adopt_records() {

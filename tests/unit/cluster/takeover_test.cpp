@@ -126,6 +126,27 @@ TEST_F(RecordSurveyTest, ARunThatHasOutlivedItsSuccessorIsNotDiscarded) {
   EXPECT_EQ(select_run_id(), 1);
 }
 
+TEST_F(RecordSurveyTest, OfTwoStartsTheEstablishedOrLastAcceptedOneContinues) {
+  const auto make_start = [](std::uint64_t run_id, std::uint64_t fencing_epoch,
+                             std::uint64_t accepted_epoch) {
+    ReplicatedRecord record = make_record(run_id, fencing_epoch, {});
+    record.adopts_records = 1;
+    record.accepted_epoch = accepted_epoch;
+    return record;
+  };
+  ReplicatedRecord newest_start = make_start(1, 40, 0);
+  newest_start.superseded_keys = {{2, kDirectoryId}, {3, kDirectoryId}};
+  add_worker({{newest_start, RecordSource::kMemory}});
+  add_worker({{newest_start, RecordSource::kMemory}, {make_start(2, 20, 20)}});
+  add_worker({{make_start(2, 30, 0)}});
+  EXPECT_EQ(select_run_id(), 2);
+
+  ReplicatedRecord established_start = make_start(3, 10, 10);
+  established_start.is_established = 1;
+  add_worker({{established_start}});
+  EXPECT_EQ(select_run_id(), 3);
+}
+
 TEST_F(RecordSurveyTest, TheSuccessorsEpochExceedsOneFromAFasterClock) {
   constexpr std::uint64_t kFutureEpoch = std::uint64_t{1} << 62;
   add_worker({{make_record(1, kFutureEpoch)}});
@@ -153,6 +174,15 @@ TEST_F(VoterTest, ARestartKeepsTheIdThePromiseAndTheRecord) {
   EXPECT_EQ(refusal.voter_id, vote.voter_id);
   EXPECT_EQ(refusal.promised_epoch, 20);
   EXPECT_THAT(voter.get_record().injected_faults, ElementsAre("fault"));
+}
+
+TEST_F(VoterTest, ALaterRecordKeepsTheAcceptedEpoch) {
+  ReplicatedRecord record = make_record(1, 10, {});
+  record.accepted_epoch = 10;
+  start_voter().accept_record(record);
+  start_voter().accept_record(make_record(1, 20, {}));
+
+  EXPECT_EQ(start_voter().get_record().accepted_epoch, 10);
 }
 
 TEST_F(VoterTest, ACopyOfTheDiskAndASecondProcessAreOtherVoters) {
@@ -253,6 +283,9 @@ class RecordConsensusTest : public ::testing::Test {
         for (const Order& order : std::exchange(channel->orders, {})) {
           Voter& voter = get_voter(index);
           const auto* const request = std::get_if<RequestVote>(&order);
+          if (request == nullptr && record_dropping_indices.contains(index)) {
+            continue;
+          }
           Vote vote = request != nullptr ? voter.promise_epoch(request->fencing_epoch)
                                          : voter.accept_record(std::get<StoreRecord>(order).record);
           vote.is_durable = full_disk_indices.contains(index) ? 0 : 1;
@@ -271,6 +304,7 @@ class RecordConsensusTest : public ::testing::Test {
   test::TemporaryDirectory directory;
   std::map<std::uint64_t, Voter> voters;
   std::set<std::uint64_t> full_disk_indices;
+  std::set<std::uint64_t> record_dropping_indices;  // They get only the requests for votes.
 };
 
 TEST_F(RecordConsensusTest, NewWorkersDoNotCompleteAMajority) {
@@ -371,6 +405,23 @@ TEST_F(RecordConsensusTest, AMinorityDoesNotBecomeTheFirstVoters) {
 
   EXPECT_FALSE(try_commit(first));
   join_workers(first, {1});
+  EXPECT_TRUE(try_commit(first));
+}
+
+TEST_F(RecordConsensusTest, AStartDecidesNothingUntilMostWorkersHaveStoredIt) {
+  Head first = start_head("first", 3);
+  record_dropping_indices = {1};
+  join_workers(first, {0, 1});
+  lose_workers(first, {1});
+  ASSERT_EQ(first.consensus.describe_connected_voters(), "2 of 3 voters");
+
+  EXPECT_FALSE(try_commit(first));
+  EXPECT_FALSE(first.consensus.has_connected_quorum());
+  EXPECT_FALSE(first.consensus.is_durable(first.consensus.get_record().version.revision));
+  EXPECT_TRUE(first.consensus.get_record().is_tentative());
+
+  join_workers(first, {2});
+  lose_workers(first, {2});
   EXPECT_TRUE(try_commit(first));
 }
 
