@@ -64,7 +64,8 @@ struct ReplicatedRecord {
   // It began as --resume in an empty directory, and found no record. It may replace a lost run.
   std::uint8_t adopts_records = 0;
   std::vector<RecordKey> superseded_keys;  // Discarded, or merged into this run.
-  std::vector<RecordKey> concurrent_keys;  // They had live workers at other addresses.
+  // It takes no fault of these: they had live workers at other addresses, or have ended.
+  std::vector<RecordKey> concurrent_keys;
   // Earlier runs of another --join, which a worker held before it stored this record.
   std::vector<RecordKey> unresolved_keys;
   std::uint64_t discard_epoch = 0;  // It adopts no run whose coordinators all had a lower epoch.

@@ -171,6 +171,19 @@ std::vector<RecordKey> RecordSurvey::list_unfinished_keys() const {
   return keys;
 }
 
+std::vector<RecordKey> RecordSurvey::list_partly_ended_keys() const {
+  const auto is_unfinished = [](const auto& entry) {
+    return entry.second.stage != RunStage::kEnded;
+  };
+  std::vector<RecordKey> keys;
+  for (const auto& [key, run] : runs_) {
+    if (run.is_match() && has_ended(key) && std::ranges::any_of(run.records, is_unfinished)) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
 std::vector<RecordKey> RecordSurvey::list_concurrent_keys() const {
   std::vector<RecordKey> keys;
   for (const auto& [key, run] : runs_) {

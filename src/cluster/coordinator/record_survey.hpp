@@ -62,6 +62,8 @@ class RecordSurvey {
 
   // The runs with this scenario and name that are neither ended, superseded nor concurrent.
   [[nodiscard]] std::vector<RecordKey> list_unfinished_keys() const;
+  // Those with this scenario and name that have ended, but not in every worker's record.
+  [[nodiscard]] std::vector<RecordKey> list_partly_ended_keys() const;
   // Those with this scenario and name that run at another address, beside this one.
   [[nodiscard]] std::vector<RecordKey> list_concurrent_keys() const;
   // Those of another --join that started before `start_epoch`, and are not known to be concurrent.

@@ -133,7 +133,7 @@ void RunReplication::handle_join(const JoinRequest& request, const ChannelPointe
 
 bool RunReplication::adopts_faults_of(const RecordKey& key) const {
   const ReplicatedRecord& record = consensus_.get_record();
-  return record.adopts_records != 0 &&
+  return record.adopts_records != 0 && std::ranges::count(record.concurrent_keys, key) == 0 &&
          consensus_.get_survey().has_continued_after(key, record.discard_epoch);
 }
 
@@ -149,6 +149,13 @@ bool RunReplication::relate_other_runs() {
   }
   for (const RecordKey& key : survey.list_superseding_keys(record.key)) {  // It has outlived them.
     has_changed |= !record.is_tentative() && add_key(record.concurrent_keys, key);
+  }
+  // Once the holders of its end are lost, such a run would look like a lost one.
+  for (const RecordKey& key : survey.list_partly_ended_keys()) {
+    if (key.run_id != record.key.run_id && add_key(record.concurrent_keys, key)) {
+      add_key(record.superseded_keys, key);
+      has_changed = true;
+    }
   }
   if (record.adopts_records != 0) {
     for (const RecordKey& key : survey.list_unresolved_keys(record.start_epoch)) {

@@ -1,0 +1,21 @@
+# A run got the faults of its finished predecessor
+
+Found by the voting campaign, seed 9306.
+
+## Symptom
+
+Two jobs had one scenario and directory name. A worker returned from a backup, and missed the first job's end. During the second job the only other worker lost its disk, and then the coordinator was replaced. The second job finished with three faults of the first.
+
+## Cause
+
+The second job's first coordinator had seen the end, and ignored the stale record, but stored nothing about it. Its successor saw only the stale record, took it for a lost run that this one replaces, and adopted its faults.
+
+## Fix
+
+A run that sees both the end of another run and an unfinished record of it lists that run as superseded, and as one whose faults it does not take.
+
+Listing every ended run would also cover a stale worker that first joins after the end's loss. It was rejected: the records of N jobs would grow with N squared, and every supervised run would leave an end record. That worker cannot be told from the late holder of a lost run.
+
+## Test
+
+`SlowEarlierRunTest.test_the_next_run_gets_no_fault_after_the_loss_of_the_end`.
