@@ -21,7 +21,8 @@ Two starts have different voters, and share only the workers. So they now agree 
 | Count a start as established once most workers have stored it | The first plan, and wrong. A successor that sees two starts, neither with the mark yet, can continue the one that lost, since a restart gives that the higher epoch. It is the model's defect `NO_ACCEPTED_EPOCH` |
 | Prefer the later start, or keep a stage without its epoch | Rejected on paper: two starts can reach the same stage, and either can be the established one |
 | Wait for all workers whenever two starts are seen | Rejected on paper: the other start may be established in its directory alone. It also needs a person after one loss |
-| Two rounds, and the epoch of the first in the record | Chosen |
+| Two rounds, and the epoch of the first in the record | Passed the model with three elections, and failed with four: a successor that had not seen that epoch overwrote it |
+| The same, and a voter keeps the highest such epoch | Chosen |
 
 A tentative start also supersedes nothing, which would hide the other from a successor.
 
@@ -29,7 +30,7 @@ A tentative start also supersedes nothing, which would hide the other from a suc
 
 ## Tests
 
-`RecordConsensusTest.AStartDecidesNothingUntilMostWorkersHaveStoredIt` and `RecordSurveyTest.OfTwoStartsTheEstablishedOrLastAcceptedOneContinues`.
+`RecordConsensusTest.AStartDecidesNothingUntilMostWorkersHaveStoredIt`, `VoterTest.ALaterRecordKeepsTheAcceptedEpoch` and `RecordSurveyTest.OfTwoStartsTheEstablishedOrLastAcceptedOneContinues`.
 A variant of the script, which cuts the links right after the workers' first votes, lost the fault in 7 of 12 runs before and in 0 of 20 after.
 
-`tests/model/first_start.pml` has no violation in 4.0 million states with three elections, and each of its three planted defects has one.
+`tests/model/first_start.pml` has no violation in 40 million states with four elections, and each of its four planted defects has one.

@@ -233,9 +233,10 @@ bool RecordConsensus::poll_election() {
     }
   } else if (publisher_.awaits_votes()) {
     return false;
-  } else if ((has_all_workers() &&
-              options_.expected_worker_count < newest->expected_worker_count) ||
-             has_lost_all_voters(*newest)) {
+  } else if (!survey_.has_live_neighbor(key_) &&
+             ((has_all_workers() &&
+               options_.expected_worker_count < newest->expected_worker_count) ||
+              has_lost_all_voters(*newest))) {
     log_event(fmt::format("{} are connected; replacing the others", describe_connected_voters()));
     win_election(/*keeps_voters=*/false);
   } else if (options_.is_single_coordinator && newest->version.fencing_epoch == directory_epoch_) {
@@ -409,7 +410,8 @@ bool RecordConsensus::is_durable(std::uint64_t revision) const {
     has_other_machine |= voter.is_on_other_machine;
     has_remote_copy |= voter.is_on_other_machine && has_copy(voter.vote);
   }
-  return !awaits_establishment() && has_quorum(*record_, has_copy) && has_remote_copy == has_other_machine;
+  return !awaits_establishment() && has_quorum(*record_, has_copy) &&
+         has_remote_copy == has_other_machine;
 }
 
 void RecordConsensus::remove_directory_vote() {

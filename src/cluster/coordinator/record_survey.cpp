@@ -32,8 +32,9 @@ std::uint64_t compute_directory_id(const std::filesystem::path& directory) {
 }
 
 std::size_t RecordSurvey::Run::count_unlocked_voters() const {
-  return static_cast<std::size_t>(std::ranges::count_if(voter_locks, [&](const auto& entry) {
-    return !entry.second && std::ranges::binary_search(get_newest().voter_ids, entry.first);
+  return static_cast<std::size_t>(std::ranges::count_if(voter_sources, [&](const auto& entry) {
+    return entry.second != RecordSource::kOtherRun &&
+           std::ranges::binary_search(get_newest().voter_ids, entry.first);
   }));
 }
 
@@ -41,7 +42,12 @@ std::size_t RecordSurvey::Run::count_unlocked_voters() const {
 bool RecordSurvey::Run::is_live_elsewhere() const {
   return waiting_worker_ids.empty() &&
          2 * count_unlocked_voters() <= get_newest().voter_ids.size() &&
-         std::ranges::any_of(voter_locks, [](const auto& entry) { return entry.second; });
+         has_voter_source(RecordSource::kOtherRun);
+}
+
+bool RecordSurvey::Run::has_voter_source(RecordSource source) const {
+  return std::ranges::any_of(voter_sources,
+                             [source](const auto& entry) { return entry.second == source; });
 }
 
 RecordSurvey::RecordSurvey(RecordQuery query)
@@ -58,12 +64,13 @@ void RecordSurvey::add_worker(std::uint64_t worker_id, std::span<const RecordCop
     }
     add_record(record);
     Run& run = runs_.at(record.key);
-    const bool has_own_address = source == RecordSource::kMemory || source == RecordSource::kDisk;
+    const bool has_own_address =
+        source != RecordSource::kOtherAddress && source != RecordSource::kOtherRun;
     (has_own_address ? own_address_keys : other_address_keys).insert(record.key);
     run.holder_ids.insert(worker_id);
     run.has_own_address |= has_own_address;
     for (const std::uint64_t voter_id : voter_ids) {
-      run.voter_locks[voter_id] = source == RecordSource::kOtherRun;
+      run.voter_sources[voter_id] = source;
     }
     if (source == RecordSource::kMemory) {
       run.waiting_worker_ids.insert(worker_id);
@@ -153,8 +160,9 @@ bool RecordSurvey::is_superseded(const Run& run) const {
     const bool is_borrower =
         !other_run.has_own_address && (!run.waiting_worker_ids.empty() ||
                                        2 * other_run.holder_ids.size() <= run.holder_ids.size());
-    return other_run.is_match() && !other.is_tentative() && other.version.fencing_epoch > record.version.fencing_epoch &&
-           !is_borrower && std::ranges::count(record.concurrent_keys, other.key) == 0 &&
+    return other_run.is_match() && !other.is_tentative() &&
+           other.version.fencing_epoch > record.version.fencing_epoch && !is_borrower &&
+           std::ranges::count(record.concurrent_keys, other.key) == 0 &&
            (std::ranges::count(other.superseded_keys, record.key) != 0 ||
             (record.start_epoch == 0 &&
              std::ranges::count(other.superseded_keys, kAnyLegacyKey) != 0));
@@ -217,8 +225,8 @@ RecordKey RecordSurvey::select_key() const {
     best_priority =
         std::max(best_priority,
                  {is_own_run, is_own_run && run.waiting_worker_ids.contains(kOutputDirectoryId),
-                  newest.is_tentative() ? run.accepted_epoch : UINT64_MAX,
-                  is_awaited, run.has_own_address, newest.version, key});
+                  newest.is_tentative() ? run.accepted_epoch : UINT64_MAX, is_awaited,
+                  run.has_own_address, newest.version, key});
   };
   for (const auto& [key, run] : runs_) {
     if (key.run_id == query_.run_id && run.is_match() && !run.is_live_elsewhere()) {

@@ -77,6 +77,11 @@ class RecordSurvey {
     return runs_.at(key).has_own_address;
   }
 
+  // Whether a live worker with fewer addresses holds `key`, and so may follow another coordinator.
+  [[nodiscard]] bool has_live_neighbor(const RecordKey& key) const {
+    return runs_.at(key).has_voter_source(RecordSource::kFewerAddresses);
+  }
+
   // Whether some coordinator has written the results of the newest record of `key`.
   [[nodiscard]] bool has_ended(const RecordKey& key) const;
 
@@ -104,8 +109,7 @@ class RecordSurvey {
     bool has_own_address = false;  // A holder got it with its present --join.
     // The runs of this --join in the state directories that have it from another.
     std::set<RecordKey> neighbor_keys;
-    // By voter id: whether a worker with another --join had locked its file at the latest offer.
-    std::map<std::uint64_t, bool> voter_locks;
+    std::map<std::uint64_t, RecordSource> voter_sources;  // By voter id, at the latest offer.
 
     [[nodiscard]] const ReplicatedRecord& get_newest() const { return records.begin()->second; }
     // Unrelated runs of one scenario may share a state directory.
@@ -114,6 +118,7 @@ class RecordSurvey {
     }
     [[nodiscard]] std::size_t count_unlocked_voters() const;
     [[nodiscard]] bool is_live_elsewhere() const;
+    [[nodiscard]] bool has_voter_source(RecordSource source) const;
   };
 
   [[nodiscard]] bool is_concurrent(const Run& run) const;

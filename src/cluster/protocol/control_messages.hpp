@@ -24,8 +24,9 @@ inline constexpr std::size_t kJoinPaddingSize = std::size_t{10} << 10;
 enum class RecordSource : std::uint8_t {
   kMemory,  // This process got it from a coordinator, and so waits for that run.
   kDisk,
-  kOtherAddress,  // On disk, from a worker with another --join.
-  kOtherRun       // The same, and that worker is alive.
+  kFewerAddresses,  // On disk, from a live worker whose --join is a part of this worker's.
+  kOtherAddress,    // On disk, from a worker with another --join.
+  kOtherRun         // The same, and that worker is alive.
 };
 
 struct RecordCopy {

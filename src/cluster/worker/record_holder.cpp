@@ -65,6 +65,8 @@ std::vector<RecordCopy> RecordHolder::offer_records() const {
     if (checksum != 0 &&
         !(contained_checksums_.contains(checksum) && own_keys.contains(record.key))) {
       source = file.is_locked ? RecordSource::kOtherRun : RecordSource::kOtherAddress;
+    } else if (checksum != 0 && checksum != join_checksum_ && file.is_locked) {
+      source = RecordSource::kFewerAddresses;
     }
     if (record.version == RecordVersion{}) {
       continue;

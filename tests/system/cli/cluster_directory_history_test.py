@@ -114,6 +114,17 @@ class SlowDirectoryHistoryTest(cluster_run_selection_test.SelectionTestCase):
         coordinator.wait_for_log("epoch 1 starts")
         self.assert_fault_count(1, 0)
 
+    def test_a_further_address_takes_no_live_run_over_after_its_loss_of_a_worker(self) -> None:
+        _, lost_worker, *_ = self.start_faulty_run((0, 0, 0), *ENDLESS_OPTIONS)
+        lost_worker.kill_process()
+        coordinator = self.start_machine(1, 1, *ENDLESS_OPTIONS)
+
+        self.start_worker(0, join=",".join(reversed(self.addresses)))
+
+        coordinator.wait_for_log("epoch 1 starts|waiting for a majority")
+        self.assertNotIn("epoch 1 starts", coordinator.log)
+        self.inject_fault(0)
+
     def test_the_seal_of_a_copy_removes_no_fault_that_local_workers_confirmed(self) -> None:
         self.kill_processes(self.start_run(0, (0,)))
         shutil.copytree(self.directory / "machine0", self.directory / "machine1")
