@@ -170,7 +170,8 @@ bool RecordConsensus::lacks_first_majority() const {
 }
 
 bool RecordConsensus::awaits_establishment() const {
-  return record_->is_tentative() && !record_->voter_ids.empty() && !options_.is_single_coordinator;
+  return record_->is_tentative() && !options_.is_single_coordinator &&
+         !(record_->voter_ids.empty() && has_most_workers());
 }
 
 // The first voters can be a minority of the workers, so two starts agree on the workers instead.
@@ -392,7 +393,7 @@ bool RecordConsensus::awaits_voter_ids() const {
 }
 
 bool RecordConsensus::is_committed(std::uint64_t revision) const {
-  return (!lacks_first_majority() && !awaits_establishment() &&
+  return (!awaits_establishment() &&
           has_quorum(*record_, [&](const Vote& vote) { return has_stored(vote, revision); })) ||
          (options_.is_single_coordinator && !publisher_.awaits_votes());
 }

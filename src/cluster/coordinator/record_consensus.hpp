@@ -62,6 +62,9 @@ class RecordConsensus {
   // Makes the connected workers with a working disk the voters, one step at a time.
   void update_voters();
 
+  // Whether the run is tentative, and may decide nothing yet. Without voters it needs only most
+  // workers, since none of them can store it.
+  [[nodiscard]] bool awaits_establishment() const;
   // Whether the connected workers could commit a revision.
   [[nodiscard]] bool has_connected_quorum() const;
   // Whether a worker that has just joined could still complete that quorum.
@@ -83,7 +86,6 @@ class RecordConsensus {
   [[nodiscard]] bool is_worker_majority(std::size_t worker_count) const;
   [[nodiscard]] bool has_most_workers() const;
   [[nodiscard]] bool lacks_first_majority() const;
-  [[nodiscard]] bool awaits_establishment() const;
   [[nodiscard]] const ReplicatedRecord* find_newest_record() const;
   [[nodiscard]] std::vector<std::uint64_t> list_voter_ids(const VoterPredicate& is_selected) const;
   [[nodiscard]] bool has_quorum(const ReplicatedRecord& record,

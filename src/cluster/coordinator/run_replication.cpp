@@ -398,7 +398,8 @@ bool RunReplication::seal_run() {
   if (!takes_faults()) {
     return true;
   }
-  if (!take_over_run() || !directory_.is_finished()) {
+  // A sealed run would ignore the other starts that returning workers bring.
+  if (!take_over_run() || !directory_.is_finished() || consensus_.awaits_establishment()) {
     return false;
   }
   if (!sealing_revision_) {

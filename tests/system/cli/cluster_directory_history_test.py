@@ -125,6 +125,27 @@ class SlowDirectoryHistoryTest(cluster_run_selection_test.SelectionTestCase):
         self.assertNotIn("epoch 1 starts", coordinator.log)
         self.inject_fault(0)
 
+    def test_a_start_that_has_computed_every_step_yields_to_another_start(self) -> None:
+        """Workers 0 and 1 leave before they get its record, which waits for the vote of worker 2."""
+        coordinator = self.start_machine(0, 3, "--worker-timeout=1s")
+        slow_worker = self.start_worker(2)
+        wait_until(lambda: "workers: 1" in self.run_spray("status", self.address, TOKEN))
+        slow_worker.send_signal(signal.SIGSTOP)
+        workers = [self.start_worker(index) for index in (0, 1)]
+        wait_until(lambda: len(list(self.directory.glob("state[01]/*.record"))) == 2)
+        self.kill_processes(workers)
+        slow_worker.send_signal(signal.SIGCONT)
+        processes = [self.start_machine(1, 2)]
+        client = self.start_spray("inject", self.addresses[1], *FAULT)
+        processes += [self.start_worker(index, join=self.addresses[1]) for index in (0, 1)]
+        self.assertEqual(client.wait_for_exit(), 0, client.log)
+        self.kill_processes(processes)
+        coordinator.wait_for_log("waiting for --join-timeout")
+
+        self.start_joined_workers(2)
+
+        self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
+
     def test_the_seal_of_a_copy_removes_no_fault_that_local_workers_confirmed(self) -> None:
         self.kill_processes(self.start_run(0, (0,)))
         shutil.copytree(self.directory / "machine0", self.directory / "machine1")
