@@ -159,3 +159,23 @@ On 12 seeds of the job with lossy core links, the interval held the full run in 
 
 Not built: simulating a job whole if it has no more steps than `--samples`. It would be exact for the survey's jobs and do nothing for a month.
 What remains is state that lasts hundreds of steps, even without faults: with a periodic block, a fresh run's healthy step is up to 2 us shorter than the same step of a long one.
+
+## The transport's start-up
+
+[The cause of seed 7093](bugs/forecast-samples-inside-start-up.md) showed once each sample was printed beside the same steps of the full run. These are the jobs without restarts of the seeds 7001 to 7400:
+43 up to 7200, on which I chose the variants, and 53 more, with which I chose among the last three. N is the number of steps sampled so far, and W the warm-up.
+
+| Variant | Jobs | Median error | Median half-width | Covered | Off by 2 outside the interval |
+| --- | --- | --- | --- | --- | --- |
+| W = 2 + N / 100 | 43 | 13.9% | 34% | 36 | 5 |
+| The same, with the outages replayed in the first half of W | 43 | 11.7% | 33% | 36 | 4 |
+| The same, with W growing by 1 in 25 steps, up to 20 | 43 | 12.5% | 37% | 39 | 2 |
+| W = 2 + N / 100 | 96 | 12.2% | 28% | 82 | 8 |
+| W = 2 + (N / 70)^2 up to 16, 2 W measured steps, and a correlation that decays with their distance | 96 | 7.8% and 9.4% in the two sets | 32% and 25% | 82 | 4 |
+| W growing by 1 in 12 steps up to 20; replays from the third step on; superseding at 1.6 W | 96 | 9.4% | 32% | 88 | 3 |
+| The same with W = 2 + (N / 90)^2 up to 16 | 96 | 7.4% | 28% | 86 | 2 |
+
+The last was adopted, with 100 for 90, which leaves the warm-up of the first 141 steps as it was. I had expected more of long samples: their steps meet the same few faults, so 15 of them know less than their weights claim.
+
+What remains is the job's own drift. With a block in every 20th step, the healthy steps of seed 7175 go from 1.0 to 3.3 us above their ideal time within 500 steps, and faults delay that. In seed 7275 they gain 0.5 ms in all that way.
+No run of 48 steps shows it, and the samples see only the faults' direct cost. Such jobs lose under 0.5 us a step.

@@ -82,6 +82,11 @@ class FaultCollector {
          (sample_->is_isolated ? incident.id != *probed_id : incident.id > *probed_id))) {
       return;
     }
+    // A fault that has ended is no joint cause, but could fail a step that the incident also meets.
+    if (incident.id == probed_id) {
+      std::erase_if(sample_->faults,
+                    [&](const Fault& fault) { return fault.end <= incident.fault.start; });
+    }
     if (incident.fault.end > min_end_time_) {
       skip_earlier_flaps(incident, min_end_time_).append_faults(sample_->faults);
     }
@@ -119,15 +124,19 @@ class FaultCollector {
     }
   }
 
-  // One in each step, at its phase in the job.
+  // One in each step, at its phase in the job. Outages in consecutive steps disturb the NICs for
+  // several more, so they come as early as possible.
   void replay_outages() {
+    constexpr auto kFirstPosition = static_cast<std::int64_t>(kMinOutageWarmUpCount) - 2;
+    const auto has_ended = [&](const MetOutage& outage) {
+      return outage.incident.fault.end <= min_end_time_;
+    };
     const Picoseconds period = get_step_period(*sample_);
-    std::int64_t position = static_cast<std::int64_t>(sample_->warm_up_count) - 2;
+    std::int64_t position =
+        std::min(kFirstPosition + std::ranges::count_if(sample_->outages, has_ended) - 1,
+                 static_cast<std::int64_t>(sample_->warm_up_count) - 2);
     for (const MetOutage& outage : sample_->outages | std::views::reverse) {
-      if (position < static_cast<std::int64_t>(kMinOutageWarmUpCount) - 2) {
-        return;
-      }
-      if (outage.incident.fault.end <= min_end_time_) {
+      if (position >= kFirstPosition && has_ended(outage)) {
         ClassifiedIncident incident = outage.incident;
         Fault& fault = incident.fault;
         const Picoseconds shift = start_time_ + position-- * period - outage.step_start;

@@ -24,8 +24,13 @@ constexpr double kMinStratumImportance = 0.04;
 // long step, what they then learn is a small part of the loss.
 constexpr std::size_t kWarmUpCount = 2;
 constexpr int kLongStepRoundTripCount = 256;
-// The warm-up grows by one for this many drawn steps, so that its error falls with the samples'.
-constexpr std::uint64_t kStepsPerFurtherWarmUp = 100;
+// A few samples are limited by their noise, and many by the transport's start-up, which can last
+// ten steps. So the warm-up grows by the square of the drawn steps in this unit.
+constexpr std::uint64_t kWarmUpGrowthStepCount = 100;
+constexpr std::size_t kMaxWarmUpCount = Candidate::kMaxStepCount / 3;
+// NICs with few packets scan their links only in every few steps, counted from the first. So a draw
+// lengthens the warm-up by up to half, and at most by this.
+constexpr std::size_t kMaxWarmUpDrawCount = 4;
 // The deviation that a warm-up of one step leaves in a stratum's mean: a share of that mean, but at
 // most some round trips. It falls in proportion to the warm-up.
 constexpr double kHistoryErrorShare = 0.45;
@@ -39,6 +44,8 @@ constexpr std::size_t kControlStepCount = 6;
 constexpr std::size_t kMeasuredStepCount = 3;
 // Between the steps of one sample and stratum, which mostly meet the same faults.
 constexpr double kStepCorrelation = 0.5;
+// A value supersedes those whose warm-up is shorter by more than this factor.
+constexpr double kSupersedingWarmUpRatio = 1.6;
 
 // The prior of a stratum's variance: its weight, and its parts from the guess and from the mean.
 constexpr double kPriorValueCount = 1.5;
@@ -130,7 +137,8 @@ void Strata::Stratum::add_observation(const Observation& observation) {
   });
   observations.push_back(observation);
   const auto is_superseded = [&](const Observation& other) {
-    return 2 * other.warm_up_count < observation.warm_up_count;
+    return kSupersedingWarmUpRatio * static_cast<double>(other.warm_up_count) <
+           static_cast<double>(observation.warm_up_count);
   };
   double remaining_weight = 0.0;
   for (const Observation& other : observations) {
@@ -259,8 +267,9 @@ double Strata::estimate_variance(const Stratum& stratum) const {
 }
 
 std::size_t Strata::count_warm_up_steps() const {
-  return std::min(kWarmUpCount + drawn_step_count_ / kStepsPerFurtherWarmUp,
-                  Candidate::kMaxStepCount / 2);
+  return std::min(kWarmUpCount + drawn_step_count_ * drawn_step_count_ /
+                                     (kWarmUpGrowthStepCount * kWarmUpGrowthStepCount),
+                  kMaxWarmUpCount);
 }
 
 const Candidate* Strata::find_next_candidate(std::size_t index) const {
@@ -306,9 +315,8 @@ std::optional<Sample> Strata::make_next_sample(std::size_t index) const {
                                        replays_outages ? kMinOutageWarmUpCount : 0);
   const std::size_t max_measured_count = std::max(
       warm_up_count, is_long ? 1 : (stratum.is_control ? kControlStepCount : kMeasuredStepCount));
-  // NICs with few packets scan their links only in every few steps, counted from the first.
   warm_up_count += hash_values(job_->get_scenario().seed, kWarmUpDraws, last.index, warm_up_count) %
-                   (warm_up_count / 2 + 1);
+                   (std::min(warm_up_count / 2, kMaxWarmUpDrawCount) + 1);
   // The steps before it are measured too while they have faults, since their warm-up is paid for.
   // Only the last step's start is exact, and the events from kOnset on depend on that. Those
   // before a periodic block would all have one phase of its period.

@@ -20,6 +20,21 @@ fault = [
   { target = "fabric-link", leaf = 1, spine = 1, kind = "down", at = "150s", duration = "60s" },
 ]
 """
+# The outages of the first two faults separate two NICs, but lie between two steps.
+OUTAGES_BETWEEN_STEPS = """
+fabric = { hosts = 12, nics_per_host = 1, planes = 2, nics_per_leaf = 4, spines = 2 }
+transport = { timeout = "10ms", path_selection = "reps", congestion_control = "nscc" }
+job = { compute_time = "100ms" }
+traffic = [
+  { name = "first", pattern = "all-to-all", size = "16KiB" },
+  { pattern = "ring", size = "64KiB", after = "first", compute = "60ms" },
+]
+fault = [
+  { target = "nic-link", kind = "down", silent = true, nic = 10, plane = 1, at = "2305ms", duration = "79ms" },
+  { target = "nic-link", kind = "down", silent = true, nic = 9, plane = 0, at = "2306ms", duration = "78ms" },
+  { target = "spine", kind = "down", plane = 0, spine = 1, at = "2385ms", duration = "50ms" },
+]
+"""
 LOSSY_CORE_SCENARIO = """
 seed = 112
 job = { steps = 150 }
@@ -138,3 +153,13 @@ class JointFailureForecastTest(CliTestCase):
 
         restarts = json.loads(self.read_file("out/forecast.json"))["restarts"]
         self.assertEqual(restarts["estimate"], 60)
+
+    def test_a_harmless_fault_is_not_charged_for_outages_that_have_ended(self) -> None:
+        self.write_file("job.toml", OUTAGES_BETWEEN_STEPS)
+        self.run_spray("run", "job.toml", "--set=job.steps=25", "--threads=1", "--output=run")
+        options = ("--duration=4s", "--samples=40", "--set=seed=1,2,3", "--threads=2")
+
+        self.run_spray("forecast", "job.toml", *options, "--output=out")
+
+        combinations = json.loads(self.read_file("out/forecast.json"))["combinations"]
+        self.assertEqual([entry["restarts"]["estimate"] for entry in combinations], [0, 0, 0])

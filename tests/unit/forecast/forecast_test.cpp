@@ -409,6 +409,54 @@ TEST(SamplingTest, WarmUpReplaysAnOutageAfterTheStepsThatLearnThePeriod) {
   EXPECT_LT(step_offset / 300ms, scenario.job.step_count - 2);
 }
 
+// Outages in consecutive steps disturb the NICs for several more.
+TEST(SamplingTest, ReplayedOutagesStartInTheThirdStepOfAnyWarmUp) {
+  Forecast forecast =
+      make_forecast(kRingJob, 40s,
+                    {"fault.0={target='leaf', kind='down', at='1180ms', duration='100ms', count=3, "
+                     "stagger='300ms'}"},
+                    {1000, 0.0});
+
+  finish_sampling(forecast, draw_noisy_result);
+
+  int replay_count = 0;
+  for (const Sample& sample : forecast.get_samples()) {
+    const Picoseconds start_time = make_sample_scenario(forecast.get_job(), sample).job.start_time;
+    if (start_time > 4s) {
+      for (const Fault& fault : sample.faults) {
+        EXPECT_LE((fault.end - start_time) / 300ms, 4);
+        ++replay_count;
+      }
+    }
+  }
+  EXPECT_GT(replay_count, 20);
+}
+
+// Beside the fault, the first 12 steps of any run lose nothing, and each later one loses 2 us.
+TEST(SamplingTest, DefaultSamplesOutlastTheStartUpOfTheTransport) {
+  Forecast forecast = make_forecast(
+      kRingJob, 1h, {"fault.0={target='fabric-link', kind='duplicate', probability=0.1}"},
+      {1000, 0.0});
+
+  for (forecast.plan_round(ignore_progress);
+       forecast.get_samples().size() != forecast.get_results().size();
+       forecast.plan_round(ignore_progress)) {
+    std::vector<std::vector<sweep::StepResult>> results;
+    for (const Sample& sample :
+         std::span(forecast.get_samples()).subspan(forecast.get_results().size())) {
+      results.emplace_back();
+      for (const StepRecord& step : sample.steps) {
+        const bool is_slow = !sample.is_control && results.back().size() >= 12;
+        results.back().push_back({step.ideal_time + (is_slow ? 2us : 0us), step.ideal_time});
+      }
+    }
+    forecast.finish_round(results, ignore_progress);
+  }
+
+  const double expected_time = 12'000 * convert_time(2us);
+  EXPECT_NEAR(forecast.compute_lost_time().estimate, expected_time, 0.05 * expected_time);
+}
+
 // A NIC with few packets scans its links only in every second step of a run, or less often.
 TEST(SamplingTest, MeasuredStepsHaveVariousPositions) {
   Forecast forecast = make_forecast(
