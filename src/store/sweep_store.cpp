@@ -27,16 +27,17 @@ bool holds_sweep_run(const AnchoredPath& path) {
   return !run.names.empty() && (!run.record || run.record->is_sweep_run);
 }
 
-// Whether the run in `path` differs from `scenario`, but only in its steps and faults.
-bool holds_other_sample(const AnchoredPath& path, const Scenario& scenario) {
-  std::optional<Scenario> saved = holds_sweep_run(path) ? load_saved_scenario(path) : std::nullopt;
-  const std::uint64_t checksum = compute_scenario_checksum(scenario);
-  if (!saved || compute_scenario_checksum(*saved) == checksum) {
-    return false;
-  }
-  saved->job = scenario.job;
-  saved->faults = scenario.faults;
-  return compute_scenario_checksum(*saved) == checksum;
+// Equal for all samples of one combination of a forecast.
+std::uint64_t compute_combination_checksum(Scenario scenario) {
+  scenario.job = {};
+  scenario.faults.clear();
+  return compute_scenario_checksum(scenario);
+}
+
+bool holds_run_of_other_release(const AnchoredPath& path) {
+  const nlohmann::json summary = read_summary(path);
+  return !summary.is_null() && summary["run"].is_object() &&
+         summary["run"].value("version", nlohmann::json{}) != SPRAY_VERSION;
 }
 
 std::set<std::size_t> list_finished_runs(std::span<const ResumedRun> runs) {
@@ -89,10 +90,13 @@ void SweepStore::open_directory() {
     record.deferred_runs.clear();
   } else if (options_.mode == OpenMode::kResume && has_held_sweep_) {
     check_job();
-    replaces_samples_ =
-        !options_.job_checksum.empty() &&
+    if (!options_.job_checksum.empty() &&
         (record.job_checksum == options_.job_checksum ||
-         (record.job_checksum.empty() && record.files.contains(options_.table_names.front())));
+         (record.job_checksum.empty() && record.files.contains(options_.table_names.front())))) {
+      for (std::size_t index = 0; index < options_.run_count; ++index) {
+        combination_checksums_.insert(compute_combination_checksum(options_.load_scenario(index)));
+      }
+    }
     const bool completes_overwrite = record.is_overwriting &&
                                      record.scenario_checksum == options_.plan_checksum &&
                                      record.job_checksum == options_.job_checksum;
@@ -194,13 +198,24 @@ void SweepStore::find_resumed_runs(std::size_t earlier_run_count, bool completes
   }
 }
 
+// A forecast subtracts its samples from each other, so all need the same release's transport.
+bool SweepStore::holds_other_sample(const AnchoredPath& path, const Scenario& scenario) const {
+  if (combination_checksums_.empty() || !holds_sweep_run(path)) {
+    return false;
+  }
+  const std::optional<Scenario> saved = load_saved_scenario(path);
+  return saved && combination_checksums_.contains(compute_combination_checksum(*saved)) &&
+         (compute_scenario_checksum(*saved) != compute_scenario_checksum(scenario) ||
+          holds_run_of_other_release(path));
+}
+
 void SweepStore::find_resumed_run(std::size_t index) {
   const AnchoredPath path = get_path() / format_run_name(index);
   if (!has_entry(path)) {
     return;
   }
   Scenario scenario = options_.load_scenario(index);
-  if (replaces_samples_ && holds_other_sample(path, scenario)) {
+  if (holds_other_sample(path, scenario)) {
     plan_removal(index, /*may_delete=*/false);
     return;
   }

@@ -78,6 +78,8 @@ class SweepStore {
   void check_start(std::size_t earlier_run_count) const;
   void find_resumed_runs(std::size_t earlier_run_count, bool completes_overwrite);
   void find_resumed_run(std::size_t index);
+  // Whether `path` holds a sample of this forecast that cannot serve as that of `scenario`.
+  [[nodiscard]] bool holds_other_sample(const AnchoredPath& path, const Scenario& scenario) const;
   void check_new_run(std::size_t index) const;
   void check_job() const;
   void plan_table_removal();
@@ -92,9 +94,10 @@ class SweepStore {
   Directory directory_;
   bool has_held_sweep_ = false;
   bool has_earlier_record_ = false;
-  // The runs are this forecast's, or those of one of 0.4.0, whose record does not identify its job.
-  // Another release or --samples value selects other steps, so one that differs is replaced.
-  bool replaces_samples_ = false;
+  // Empty unless the runs are this forecast's, or those of one of 0.4.0, whose record does not
+  // identify its job. Another release or --samples value gives a run other steps or another of
+  // these combinations, and it is then replaced.
+  std::set<std::uint64_t> combination_checksums_;
   bool is_started_ = false;
   std::vector<ResumedRun> resumed_runs_;
   std::vector<ReplacedRun> replaced_runs_;

@@ -138,6 +138,15 @@ class ForecastTest(ClusterTestCase):
         self.assert_undisturbed_forecast()
         self.assertEqual(self.read_file("out/run-1/summary.json"), expected_summary)
 
+    def test_resume_of_a_comparison_replaces_the_samples_of_other_combinations(self) -> None:
+        values = "--set=transport.timeout=1s,2s"
+        self.run_spray(*COMMAND[:3], values, "--samples=20", "--output=out")
+        self.run_spray(*COMMAND, values, "--output=expected")
+
+        self.run_forecast(values, "--resume")
+
+        self.assertEqual(self.read_file("out/forecast.json"), self.read_file("expected/forecast.json"))
+
     def test_resume_refuses_another_scenario(self) -> None:
         self.run_forecast()
         expected_files = self.read_output_files()
