@@ -87,8 +87,11 @@ void WorkerGateway::add_worker(ConnectedWorker worker) {
   worker.full_description = description;
   if (description.machine_id == machine_id) {
     description.memory_size -= std::min(kCoordinatorMemorySize, description.memory_size / 2);
+    const std::vector<MemoryGroup> own_groups = list_memory_groups();
     for (MemoryGroup& group : description.memory_groups) {
-      group.available_size -= std::min(kCoordinatorMemorySize, group.available_size / 2);
+      if (std::ranges::count(own_groups, group.id, &MemoryGroup::id) != 0) {
+        group.available_size -= std::min(kCoordinatorMemorySize, group.available_size / 2);
+      }
     }
   }
   const WorkerId id = description.id;
