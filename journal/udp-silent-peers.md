@@ -88,7 +88,7 @@ The table has the seconds until the last of eight survivors fails, with one grou
 The wrong guess was that the close took those refusals. The report did: it was posted again after each failure, for its whole second, first on the endpoint that had the refusal and then on the others.
 Now an abort after a kill takes milliseconds, and each refusal from the fifth second on fails another rank.
 
-Several groups still miss 13 s. Eight ranks with two groups each took 10.5 and 14.1 s, and with three 15.1 and 20.1 s. Each group fails by itself and needs the refusal of one of its own ports, so 24 groups cannot be served by 19 refusals.
+Several groups still missed 13 s, until [the watch](#the-watch). Eight ranks with two groups each took 10.5 and 14.1 s, and with three 15.1 and 20.1 s. Each group fails by itself and needs the refusal of one of its own ports, so 24 groups cannot be served by 19 refusals.
 
 | Option that was not built | Reason |
 | --- | --- |
@@ -96,6 +96,26 @@ Several groups still miss 13 s. Eight ranks with two groups each took 10.5 and 1
 | A reset, with the refusal of another port of that host or process | Behind a firewall that resets TCP, an ordinary close of one group would fail a paused peer in another |
 | A reset from a liveness port that has accepted a connection earlier | A firewall that begins to reset TCP would fail a paused peer, without rejecting any UDP port |
 | An idle TCP connection to each peer, which its kernel resets | Exact, and without a rate limit. But every endpoint needs a descriptor for each peer, beside its 33, and a reset that is lost is not repeated, so all present rules would stay |
+
+## The watch
+
+The last option above was built after all, since it also tells a firewall's reset from a kernel's: an idle connection sends nothing that a firewall could answer.
+The listener still accepts nothing, so only the watching side needs a descriptor, and that is bounded: 64 peers for an endpoint, and a sixteenth of the limit for a process. Beyond that the earlier rule applies.
+
+| State of the watch | Rule | Reason |
+| --- | --- | --- |
+| Reset | Ended, if a new connection is reset too | A middlebox can reset an idle connection |
+| Open | Every port must refuse | Only a firewall resets new connections beside it, unless the reset was lost |
+| Refused at the peer's first packet | Every port must refuse | The peer was alive, so resets show nothing |
+
+Each address of a peer has a watch, and that of the checked plane counts. The first version had one for a peer, which loses its reset if that link is dead.
+
+Eight ranks with three groups and four threads each now fail after 5.1 to 5.6 s, at a machine load of 68; they took 15 to 20 s.
+
+The cost: a peer that is killed during an outage, or by a reboot, leaves its watch open. It is then noticed as late as in 0.4.0, where one refusal had been enough. A live peer's failure was judged worse than that delay.
+Accepting the connection would turn the reset into a FIN, which the kernel repeats, but needs a descriptor on both sides, and does not survive a reboot.
+
+A peer that has never sent a packet has no watch, and one refusal cannot tell a closed port from a rejected one. Two refusals a peer would miss 13 s for eight ranks, so that case remains.
 
 ## Close
 

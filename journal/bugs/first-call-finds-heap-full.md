@@ -16,6 +16,7 @@ libspray has a TLS descriptor for one of the runtime's variables. The loader the
 
 It cannot if an earlier `dlopen` has loaded the runtime and a thread has used that data, as in Python with another C++ module. An initial-exec reference would then fail libspray's `dlopen`.
 A private copy of the runtime in each of the three libraries would cover that case. It was not tried: it would bypass a program's `operator new`.
+Nor was a trial `malloc` at each entry point, with an error result if it fails: another thread can take the freed block, and neither a close nor a revocation may fail.
 
 ## Tests
 

@@ -16,7 +16,7 @@ One refusal counts only together with a TCP reset from the peer's [liveness port
 
 ## Tests
 
-`network.SlowRejectedPortTest`. `SlowKnownIssueRejectedPortTest` has the remaining case, a firewall that also forges that reset.
+`network.SlowRejectedPortTest`. A firewall that also forges that reset needed [another fix](resetting-firewall-fails-paused-peer.md).
 
 ## Cost
 

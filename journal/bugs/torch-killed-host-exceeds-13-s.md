@@ -14,11 +14,11 @@ A failing rank repeated its report to the killed peers for a second or two, and 
 
 During an abort, a closed liveness port fails the writes to a silent peer at once, and a report that has failed is not repeated. One group now takes 8 to 10 s. The evidence on which a peer fails a healthy group is unchanged.
 
-More than eight groups on a host can still exceed 13 s.
+More than eight groups on a host need [the watch](../udp-silent-peers.md#the-watch), which replaces their refusals.
 
 ## Tests
 
-`LivenessPortTest.AbortFailsTheWritesToAnEndedPeerAtOnce` and `AbortTest.DoesNotRepeatTheReportToAnEndedPeer`. `torch.SlowKnownIssueKilledGroupsTest` has the remaining case.
+`LivenessPortTest.AbortFailsTheWritesToAnEndedPeerAtOnce` and `AbortTest.DoesNotRepeatTheReportToAnEndedPeer`. `torch.SlowKilledGroupsTest` has 24 groups.
 
 ## Cost
 

@@ -30,9 +30,7 @@ GroupEndpoint::GroupEndpoint(const EndpointSettings& settings,
                              std::function<void()> handle_background_poll)
     : handle_background_poll_(std::move(handle_background_poll)) {
   const std::lock_guard lock(mutex_);
-  name_ = messenger_.emplace(settings, completions_, completions_, progress_thread_)
-              .get_name()
-              .make_short_name();
+  name_ = messenger_.emplace(settings, completions_, completions_, progress_thread_).get_name();
 }
 
 // `progress_thread_` can poll until it is destroyed.

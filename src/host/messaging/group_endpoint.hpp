@@ -46,7 +46,6 @@ class GroupEndpoint {
   GroupEndpoint& operator=(const GroupEndpoint&) = delete;
   ~GroupEndpoint();
 
-  // It has kShortNameSize bytes.
   [[nodiscard]] const Name& get_name() const { return name_; }
 
   // The writes of these two leave with the next make_progress, or else within about 20 ms.

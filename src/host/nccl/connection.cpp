@@ -10,8 +10,8 @@ namespace spray::nccl {
 Connection::Connection(EndpointPointer endpoint) : endpoint_(std::move(endpoint)) {
   static std::atomic<std::uint64_t> next_connection_id = 0;
   state_.handle.connection_id = next_connection_id++;
-  std::memcpy(state_.handle.name.data(), &endpoint_->get_group().get_name(),
-              state_.handle.name.size());
+  const messaging::Name name = endpoint_->get_name();
+  std::memcpy(state_.handle.name.data(), &name, state_.handle.name.size());
   endpoint_->add_connection(state_);
 }
 

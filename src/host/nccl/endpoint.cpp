@@ -81,7 +81,7 @@ std::shared_ptr<ControlSend> Endpoint::add_send(const messaging::Name& destinati
                                                 const Handle& handle, std::uint64_t message_count) {
   auto send = std::make_shared<ControlSend>();
   send->destination = destination;
-  send->message = {kind, handle, message_count, group_.get_name()};
+  send->message = {kind, handle, message_count, get_name()};
   send->request.is_optional = true;
   sends_.push_back(send);
   post_sends();

@@ -60,6 +60,8 @@ class Endpoint {
   Endpoint(const messaging::EndpointSettings& settings, bool has_marked_receives);
 
   [[nodiscard]] messaging::GroupEndpoint& get_group() { return group_; }
+  // It fits a handle.
+  [[nodiscard]] messaging::Name get_name() const { return group_.get_name().make_short_name(); }
   // Whether NCCL marks the receives whose payload it polls.
   [[nodiscard]] bool has_marked_receives() const { return has_marked_receives_; }
 

@@ -316,6 +316,8 @@ CallbackLabel exchange_callback_label(CallbackLabel label) {
   return std::exchange(running_label, label);
 }
 
+bool is_running_callbacks() { return running_future != nullptr; }
+
 void forget_pending_futures() {
   registry = new Registry;
   running_future.reset();

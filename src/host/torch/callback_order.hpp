@@ -48,6 +48,9 @@ using CallbackLabel = std::uint64_t;
 // Sets the label of the callback that this thread runs, and returns the previous one.
 CallbackLabel exchange_callback_label(CallbackLabel label);
 
+// Whether the caller is within run_callbacks.
+[[nodiscard]] bool is_running_callbacks();
+
 // For a forked child, which has none of the callbacks' threads.
 void forget_pending_futures();
 

@@ -50,8 +50,10 @@ void close_groups() {
       std::ignore = wait_for_group_callbacks(&group, std::chrono::milliseconds{kMaxTimeoutMs});
     });
     visit_groups([](Group& group) { group.wait_for_collectives(); });
+    Work::begin_exit();
     visit_groups([](Group& group) { group.close_group("the process exits"); });
   } else {
+    Work::begin_exit();
     visit_groups([](Group& group) { group.abort_group("the process exits"); });
   }
   Work::wait_for_callbacks();

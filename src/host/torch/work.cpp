@@ -1,5 +1,7 @@
 #include "host/torch/work.hpp"
 
+#include <unistd.h>
+
 #include "host/backend/library_thread.hpp"
 #include "host/torch/interpreter_lock.hpp"
 
@@ -7,6 +9,18 @@ namespace spray::torch_backend {
 namespace {
 
 std::atomic<std::size_t> callback_thread_count = 0;
+std::atomic<std::thread::id> exiting_thread;
+
+void block_daemon_thread_at_exit() {
+  const std::thread::id thread = exiting_thread;
+  if (thread != std::thread::id{} && thread != std::this_thread::get_id() &&
+      !is_running_callbacks()) {
+    const InterpreterLockRelease release;
+    while (true) {
+      pause();
+    }
+  }
+}
 
 }  // namespace
 
@@ -60,6 +74,8 @@ void Work::finish_with_callbacks(const std::exception_ptr& error) noexcept {
   finish(error);
 }
 
+void Work::begin_exit() { exiting_thread = std::this_thread::get_id(); }
+
 void Work::wait_for_callbacks() {
   for (std::size_t count = 0; (count = callback_thread_count) != 0;) {
     callback_thread_count.wait(count);
@@ -111,7 +127,12 @@ bool Work::wait(std::chrono::milliseconds timeout) {
                            timeout_.count(), " ms"));
     }
   }
-  return c10d::Work::wait(timeout);
+  try {
+    return c10d::Work::wait(timeout);
+  } catch (const std::exception&) {
+    block_daemon_thread_at_exit();
+    throw;
+  }
 }
 
 }  // namespace spray::torch_backend

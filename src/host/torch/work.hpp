@@ -26,6 +26,10 @@ class Work final : public c10d::Work {
   // It is Job::finish.
   void finish_work(const std::exception_ptr& error);
 
+  // From now on, a failed wait returns only to the calling thread and to callbacks. Any other
+  // thread is a daemon, and would abort the process if it returned to the interpreter as that
+  // finalizes.
+  static void begin_exit();
   // Returns when no callback of a future runs any more.
   static void wait_for_callbacks();
   // For a forked child, which has none of their threads.

@@ -492,6 +492,9 @@ void Driver::handle_packet(const transport::DecodedPacket& packet,
   Peer& peer = peers_.get_peer(header.source);
   peer.needs_introduction = false;
   peer.last_packet_time = wall_time_;
+  if (peer.needs_liveness_watch) [[unlikely]] {
+    port_checker_.watch_peer(header.source);
+  }
   if (header.kind == transport::PacketKind::kData) {
     peer.has_sent_data = true;
     if ((is_closing_ || completions_.get_size() >= kMaxCompletionCount ||

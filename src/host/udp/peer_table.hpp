@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 #include <unordered_map>
+#include <vector>
 
 #include "host/udp/datagram.hpp"
 #include "host/udp/liveness_port.hpp"
@@ -73,6 +74,8 @@ struct Peer {
   std::uint32_t received_notice_number = 0;
   WallTime next_keepalive_time;
   WallTime last_packet_time = WallTime::min();  // Of its latest packet of any kind.
+  bool needs_liveness_watch = true;
+  std::vector<LivenessWatch> liveness_watches;  // At most one for each of its addresses.
   PortChecks port_checks;
   // The plane of the latest data that it has acknowledged, whose port no firewall rejected.
   std::optional<std::uint32_t> reached_plane;

@@ -17,6 +17,9 @@ constexpr std::chrono::seconds kProbeTimeout{2};
 // Of check_liveness_port, in that time. Each can take a file descriptor, and block the driver.
 constexpr std::size_t kMaxProbeCount = 64;
 
+constexpr std::size_t kMaxWatchedPeerCount = 64;
+constexpr std::chrono::seconds kWatchReleasePeriod{1};
+
 void discard_stale_checks(Peer& peer) {
   if (peer.port_checks.silence_start_time != peer.last_packet_time) {
     peer.port_checks = {peer.last_packet_time, peer.port_checks.silence_number + 1};
@@ -27,16 +30,73 @@ std::uint32_t select_checked_plane(const Peer& peer) {
   return peer.reached_plane.value_or(0) % peer.known_plane_count;
 }
 
+const SocketAddress& find_liveness_port(const Peer& peer, std::uint32_t plane) {
+  std::uint32_t last_plane = peer.known_plane_count - 1;
+  while (peer.plane_addresses[last_plane].get_ip_address() !=
+         peer.plane_addresses[plane].get_ip_address()) {
+    --last_plane;
+  }
+  return peer.plane_addresses[last_plane];
+}
+
+// Returns null if the address of `plane` has none. That of another address may have lost its reset
+// on a dead link.
+LivenessWatch* find_watch(Peer& peer, std::uint32_t plane) {
+  const auto watch =
+      std::ranges::find(peer.liveness_watches, peer.plane_addresses[plane].get_ip_address(),
+                        &LivenessWatch::get_ip_address);
+  return watch == peer.liveness_watches.end() ? nullptr : &*watch;
+}
+
 }  // namespace
+
+void PortChecker::watch_peer(NicId id) try {
+  Peer& peer = peers_.get_peer(id);
+  const EndpointAddress& local_address = sockets_.get_address();
+  if (peer.known_plane_count != local_address.plane_count) {
+    return;
+  }
+  peer.needs_liveness_watch = false;
+  if (!is_rate_limited(peer) || !release_ended_watches()) {
+    return;
+  }
+  watched_peers_.push_back(id);
+  for (std::uint32_t plane = 0; plane < peer.known_plane_count; ++plane) {
+    if (find_watch(peer, plane) == nullptr) {
+      peer.liveness_watches.emplace_back(local_address.ip_addresses[plane],
+                                         find_liveness_port(peer, plane));
+    }
+  }
+} catch (const std::system_error&) {
+  return;  // Refusals then show the peer's end.
+}
+
+bool PortChecker::release_ended_watches() {
+  if (const WallTime now = std::chrono::steady_clock::now(); now >= next_watch_release_time_) {
+    next_watch_release_time_ = now + kWatchReleasePeriod;
+    std::erase_if(watched_peers_, [this](NicId id) {
+      std::vector<LivenessWatch>& watches = peers_.get_peer(id).liveness_watches;
+      std::ranges::for_each(watches, &LivenessWatch::poll_state);
+      return std::ranges::none_of(watches, &LivenessWatch::has_socket);
+    });
+  }
+  return watched_peers_.size() < kMaxWatchedPeerCount;
+}
 
 PortState PortChecker::check_ports(NicId id) {
   Peer& peer = peers_.get_peer(id);
   discard_stale_checks(peer);
   receive_refusals();
-  const bool has_one_plane = is_rate_limited(peer);
   const std::uint32_t plane = select_checked_plane(peer);
+  LivenessWatch* const watch = find_watch(peer, plane);
+  const auto watch_state = watch != nullptr ? watch->poll_state() : LivenessWatch::State::kUnknown;
+  if (watch_state == LivenessWatch::State::kReset && is_liveness_port_closed(id, plane)) {
+    return PortState::kClosed;
+  }
+  const bool has_one_plane = is_rate_limited(peer);
+  const bool trusts_reset = has_one_plane && watch_state == LivenessWatch::State::kUnknown;
   if ((!has_one_plane || check_planes(peer, PlaneMask{1} << plane)) &&
-      ((has_one_plane && is_liveness_port_closed(id, plane)) ||
+      ((trusts_reset && is_liveness_port_closed(id, plane)) ||
        check_planes(peer, (PlaneMask{1} << peer.known_plane_count) - 1))) {
     return PortState::kClosed;
   }
@@ -71,13 +131,8 @@ bool PortChecker::is_liveness_port_closed(NicId id, std::uint32_t plane) try {
   }
   std::optional<LivenessProbe>& probe = peer.port_checks.liveness_probe;
   if (!probe) {
-    std::uint32_t last_plane = peer.known_plane_count - 1;
-    while (peer.plane_addresses[last_plane].get_ip_address() !=
-           peer.plane_addresses[plane].get_ip_address()) {
-      --last_plane;
-    }
     probe_expiries_.push_back({id, std::chrono::steady_clock::now() + kProbeTimeout});
-    probe.emplace(local_address.ip_addresses[plane], peer.plane_addresses[last_plane]);
+    probe.emplace(local_address.ip_addresses[plane], find_liveness_port(peer, plane));
   }
   return probe->is_port_closed();
 } catch (const std::system_error&) {

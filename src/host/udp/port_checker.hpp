@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <vector>
 
 #include "host/udp/batch_receiver.hpp"
 #include "host/udp/peer_table.hpp"
@@ -20,10 +21,10 @@ enum class PortState : std::uint8_t {
 // the peer's kernel, with ICMP's "port unreachable", or by another endpoint that now has the port.
 //
 // A firewall can refuse one port of a live peer, so all must refuse. Beyond loopback, however, a
-// kernel sends a host about one ICMP error a second, for all of its endpoints together. The refusal
-// of the port that took the latest acknowledged data (the first plane's, if the peer has
-// acknowledged none) is therefore enough there, provided that the peer's liveness port is closed
-// too.
+// kernel sends a host about one ICMP error a second, for all of its endpoints together. There a
+// peer has also ended if its liveness port is closed and has reset the watch. If the watch shows
+// nothing, the refusal of one port replaces that reset: the port that took the latest acknowledged
+// data, or the first plane's if the peer has acknowledged none.
 //
 // The checks leave from sockets of their own. With IP_RECVERR on a plane's socket, each error about
 // one peer would fail the next send to any other.
@@ -36,6 +37,9 @@ class PortChecker {
 
   // The references must outlive the checker.
   PortChecker(const PlaneSockets& sockets, PeerTable& peers) : sockets_(sockets), peers_(peers) {}
+
+  // Call for a packet from peer `id`, while it has `needs_liveness_watch`.
+  void watch_peer(NicId id);
 
   // Returns what the refusals since the latest packet of peer `id` show, and checks the ports that
   // have yet to refuse. Call it before any other send to that peer, which would take the next
@@ -71,6 +75,8 @@ class PortChecker {
 
   // Returns whether all of `planes` have refused.
   bool check_planes(Peer& peer, PlaneMask planes);
+  // Returns whether the endpoint may watch another peer.
+  bool release_ended_watches();
   bool is_liveness_port_closed(NicId id, std::uint32_t plane);
   void send_check(const Peer& peer, std::uint32_t plane);
   void receive_refusals();
@@ -81,6 +87,8 @@ class PortChecker {
   PeerTable& peers_;
   std::map<IpAddress, HostRefusal> host_refusals_;
   std::deque<ProbeExpiry> probe_expiries_;  // Sorted by time.
+  std::vector<NicId> watched_peers_;        // A watch of each had a socket at the latest release.
+  WallTime next_watch_release_time_;
   // Opened on demand, for the first plane of each local address.
   std::array<std::optional<FileDescriptor>, backend::kMaxUdpPlaneCount> check_sockets_;
 };

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstdio>
 #include <cstring>
 #include <memory>
 #include <optional>
@@ -70,12 +71,25 @@ std::vector<InterfaceAddress> list_interface_addresses() {
   return result;
 }
 
-std::uint32_t read_interface_mtu(const std::string& name) {
+ifreq query_interface(const std::string& name, unsigned long operation) {
   const FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket");
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  check_system_call(ioctl(descriptor.get_value(), SIOCGIFMTU, &request), "ioctl SIOCGIFMTU");
-  return request.ifr_mtu;
+  check_system_call(ioctl(descriptor.get_value(), operation, &request), "ioctl of an interface");
+  return request;
+}
+
+std::uint32_t read_interface_mtu(const std::string& name) {
+  return query_interface(name, SIOCGIFMTU).ifr_mtu;
+}
+
+// Linux removes the IPv6 addresses of an interface that is set down.
+bool is_down_without_address(const std::string& name,
+                             const std::vector<InterfaceAddress>& candidates) {
+  return parse_ip_address(name) == std::nullopt &&
+         std::ranges::count(candidates, name, &InterfaceAddress::name) == 0 &&
+         if_nametoindex(name.c_str()) != 0 &&
+         (query_interface(name, SIOCGIFFLAGS).ifr_flags & IFF_UP) == 0;
 }
 
 // The loopback interface lists one address, but owns all of 127.0.0.0/8.
@@ -137,13 +151,28 @@ SocketAddress SocketAddress::get_bound_address(int socket) {
   return result;
 }
 
-std::vector<LocalInterface> resolve_local_interfaces(std::string_view entries) {
+std::vector<LocalInterface> resolve_local_interfaces(std::string_view text) {
   const std::vector<InterfaceAddress> candidates = list_interface_addresses();
-  std::vector<LocalInterface> result;
-  std::istringstream stream{std::string{entries}};
+  std::vector<std::string> entries;
+  std::istringstream stream{std::string{text}};
   for (std::string entry; std::getline(stream, entry, ',');) {
     std::erase(entry, ' ');
-    result.push_back(resolve_entry(entry, candidates));
+    entries.push_back(entry);
+  }
+  const auto is_down = [&](const std::string& entry) {
+    return is_down_without_address(entry, candidates);
+  };
+  const auto substitute = std::ranges::find_if_not(entries, is_down);
+  std::vector<LocalInterface> result;
+  for (const std::string& entry : entries) {
+    const bool is_replaced = substitute != entries.end() && is_down(entry);
+    result.push_back(resolve_entry(is_replaced ? *substitute : entry, candidates));
+    if (is_replaced) {
+      const std::string warning = fmt::format(
+          "libspray: warning: interface {} is down and has no address, so its planes use {}\n",
+          entry, *substitute);
+      std::fputs(warning.c_str(), stderr);
+    }
   }
   return result;
 }

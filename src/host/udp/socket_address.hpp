@@ -47,8 +47,9 @@ struct LocalInterface {
 };
 
 // Resolves comma-separated local IP addresses and interface names. A name stands for the
-// interface's first IPv4 address, or else its first IPv6 address that is not link-local. Throws
-// InputError if an entry is neither.
-std::vector<LocalInterface> resolve_local_interfaces(std::string_view entries);
+// interface's first IPv4 address, or else its first IPv6 address that is not link-local. The first
+// other entry replaces an interface that is down and has no address. Throws InputError if an entry
+// is none of these.
+std::vector<LocalInterface> resolve_local_interfaces(std::string_view text);
 
 }  // namespace spray::udp

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sched.h>
 #include <sys/mman.h>
 
@@ -552,6 +553,37 @@ TEST_F(NcclPluginTest, IdleAbortFailsThePeerWithoutIcmp) {
   first_.reset();
 
   wait_for_remote_error(post_receive(link.receiver, {}));
+}
+
+using SlowKnownIssueNcclAbortTest = NcclPluginTest;
+
+// The receiver's last acknowledgement is lost, and its sender keeps asking for it.
+TEST_F(SlowKnownIssueNcclAbortTest, IdleAbortEndsInAOneWayOutage) {
+  const NetworkNamespace network;
+  if (!network.is_entered()) {
+    GTEST_SKIP() << "needs the permission to create a network namespace";
+  }
+  ASSERT_TRUE(
+      run_command("ip link set lo up && nft add table ip faults && "
+                  "nft add chain ip faults input '{ type filter hook input priority 0; }'"));
+  HandleBytes handle{};
+  Object listener = open_listener(second_, handle);
+  setenv("SPRAY_PORT", "7500", 1);
+  Link link{connect_sender(first_, handle), accept_sender(std::move(listener))};
+  unsetenv("SPRAY_PORT");
+  check_transfer(link, 8);
+  ASSERT_TRUE(run_command("nft add rule ip faults input udp dport 7500-7507 drop"));
+  post_send(link.sender, {});
+  wait_for_requests({post_receive(link.receiver, {})});
+
+  const std::future abort = std::async(std::launch::async, [&] {
+    link.receiver.reset();
+    second_.reset();
+  });
+
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(abort.wait_for(std::chrono::seconds{4}), std::future_status::ready), "wait_for");
+  EXPECT_TRUE(run_command("nft flush ruleset"));
 }
 
 TEST_F(NcclPluginTest, SelectsNoInterfaceWithoutAUsableAddressOfTheFamily) {

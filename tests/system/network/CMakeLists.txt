@@ -4,7 +4,7 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 foreach(name IN ITEMS PathMtuTest PlaneFaultTest ReceiverKillTest ServeAddressTest SlowOutageTest
                       SlowUdpBottleneckTest SlowUdpCollapseTest SlowUdpStarvationTest
                       SlowLibfabricClientTest SlowEndedPeerTest SlowRejectedPortTest
-                      SlowKnownIssueRejectedPortTest)
+                      SlowResettingFirewallTest SlowKnownIssueRejectedPortTest DownInterfaceTest)
   add_test(NAME network.${name}
            COMMAND Python3::Interpreter -B -m unittest --verbose namespace_test.${name}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

@@ -15,6 +15,7 @@ from host_pair import can_create_namespaces, create_host_pair
 BUILD_DIRECTORY = Path(os.environ["SPRAY_BUILD_DIRECTORY"])
 PROGRAM = str(BUILD_DIRECTORY / "bin" / "spray")
 TIMEOUT = 120
+RESET_RULE = "tcp dport 7500-7507 reject with tcp reset"
 
 
 @unittest.skipUnless(can_create_namespaces(), "needs root, namespaces, ethtool, ip and nft")
@@ -56,6 +57,14 @@ class NamespaceTestCase(unittest.TestCase):
 
     def wait_for_traffic(self, plane: int) -> None:
         self.wait_until(lambda: self.get_received_packet_count(plane) > 200)
+
+    def block_liveness_watch(self) -> None:
+        """The client's watch then has no answer, and expires after 3 s."""
+        self.client.run_tool("sysctl net.ipv4.tcp_syn_retries=1")
+        self.server.add_filter_rule("tcp dport 7500-7507 drop")
+
+    def has_unanswered_connection(self) -> bool:
+        return self.client.run_tool("ss --tcp --no-header state syn-sent") != ""
 
     def impair_planes(self) -> None:
         """Plane 1 loses 2% and plane 2 everything, in both directions and with no link signal."""
@@ -179,6 +188,7 @@ class RejectedPortTestCase(NamespaceTestCase):
         options = ("--size=4KiB", "--depth=1", "--duration=1000s")
         client_process = self.start_perf_client(*options, timeout_ms=timeout_ms)
         self.wait_until(lambda: self.get_received_packet_count(0) > 500)
+        self.wait_until(lambda: not self.has_unanswered_connection())
         server_process.send_signal(signal.SIGSTOP)
         self.server.run_tool("nft flush table ip faults")
         for rule in *rules, "udp dport 7500 reject":
@@ -200,25 +210,62 @@ class SlowRejectedPortTest(RejectedPortTestCase):
         self.check_paused_peer("tcp dport 7500-7507 reject")
 
     def test_an_unanswered_liveness_probe_is_closed(self) -> None:
-        self.client.run_tool("sysctl net.ipv4.tcp_syn_retries=20")  # The kernel does not end it.
+        self.block_liveness_watch()  # An open one would replace the probe.
         client_process, server_process = self.pause_peer(
             "tcp dport 7500-7507 drop", timeout_ms=900_000
         )
-        list_probes = "ss --tcp --no-header state syn-sent"
-        self.wait_until(lambda: self.client.run_tool(list_probes) != "")
+        self.client.run_tool("sysctl net.ipv4.tcp_syn_retries=20")  # The kernel does not end it.
+        self.wait_until(self.has_unanswered_connection)
 
         # No further silence follows, in which a check would replace the probe.
         self.server.run_tool("nft insert rule ip faults input udp dport 7500 accept")
         server_process.send_signal(signal.SIGCONT)
 
-        self.wait_until(lambda: self.client.run_tool(list_probes) == "")
+        self.wait_until(lambda: not self.has_unanswered_connection())
         self.assertIsNone(client_process.poll())
 
 
-class SlowKnownIssueRejectedPortTest(RejectedPortTestCase):
-    @unittest.expectedFailure
+class SlowResettingFirewallTest(RejectedPortTestCase):
     def test_a_firewall_that_also_resets_tcp_fails_no_paused_peer(self) -> None:
-        self.check_paused_peer("tcp dport 7500-7507 reject with tcp reset")
+        self.check_paused_peer(RESET_RULE)
+
+    def test_nor_does_one_that_has_always_done_so(self) -> None:
+        self.server.add_filter_rule(RESET_RULE)
+        self.check_paused_peer(RESET_RULE)
+
+
+class SlowKnownIssueRejectedPortTest(RejectedPortTestCase):
+    def setUp(self) -> None:
+        """The other ports drop their datagrams, as a paused peer's would leave them unanswered."""
+        super().setUp()
+        self.server.run_tool("sysctl net.ipv4.icmp_ratelimit=0")
+        for rule in RESET_RULE, "udp dport 7500 reject", "udp dport 7501-7507 drop":
+            self.server.add_filter_rule(rule)
+        self.client.add_filter_rule("ip protocol udp drop")
+        self.start_perf_server()
+        self.client_process = self.start_perf_client("--size=4KiB", timeout_ms=15_000)
+        counter = "nstat --ignore --noupdate IcmpInDestUnreachs"
+        self.wait_until(lambda: "Unreachs" in self.client.run_tool(counter))
+
+    @unittest.expectedFailure
+    def test_peer_that_has_sent_nothing_does_not_fail_before_the_timeout(self) -> None:
+        with self.assertRaises(subprocess.TimeoutExpired):
+            self.client_process.wait(10)
+
+
+class DownInterfaceTest(NamespaceTestCase):
+    def test_another_interface_replaces_one_that_has_lost_its_address(self) -> None:
+        self.client.run_tool("ip link set plane3 down")
+        self.client.run_tool("ip address flush dev plane3")
+        server_process = self.start_perf_server()
+        client_process = self.client.start_program(
+            *(PROGRAM, "perf", "--connect", f"{self.server.get_address()}:7471"),
+            *("--size=1MiB", "--duration=100ms", "--verify"),
+            variables={"SPRAY_ADDRESSES": "plane0,plane1,plane2,plane3"},
+        )
+
+        self.assertIn("interface plane3 is down", self.wait_for_exit(client_process))
+        self.wait_for_exit(server_process)
 
 
 class SlowEndedPeerTest(NamespaceTestCase):
@@ -248,10 +295,24 @@ class SlowEndedPeerTest(NamespaceTestCase):
 
     def test_one_refusal_is_enough(self) -> None:
         self.admit_one_refusal(self.client.add_filter_rule)
+        self.check_killed_server()
+
+    def test_one_refusal_is_enough_without_a_watch(self) -> None:
+        self.admit_one_refusal(self.client.add_filter_rule)
+        self.block_liveness_watch()
+        self.check_killed_server()
+
+    def test_reset_of_the_watch_needs_no_refusal(self) -> None:
+        self.client.add_filter_rule("ip protocol icmp drop")
+        self.check_killed_server()
+
+    def check_killed_server(self) -> None:
         server_process = self.start_perf_server()
         options = ("--size=1MiB", "--duration=100s")
         client_process = self.start_perf_client(*options, timeout_ms=900_000)
         self.wait_until(lambda: self.get_received_packet_count(0) > 2000)
+        self.wait_until(lambda: not self.has_unanswered_connection())
+        self.server.run_tool("nft flush ruleset")
         server_process.kill()
 
         self.assertIn("failed: timeout", self.wait_for_exit(client_process, expected_status=1))

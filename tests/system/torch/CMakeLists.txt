@@ -8,7 +8,7 @@ foreach(directory IN ITEMS mpi torch udp)
   string(APPEND python_path :${PROJECT_SOURCE_DIR}/bench/${directory})
 endforeach()
 foreach(name IN ITEMS SlowInterfaceTest SlowMatchingTest SlowExitTest SlowTrainingTest SlowFailedRankTest
-                      SlowKnownIssueKilledGroupsTest)
+                      SlowKilledGroupsTest SlowIpv6Test SlowKnownIssueRaisedTimeoutTest)
   add_test(NAME torch.${name}
            COMMAND Python3::Interpreter -B -m unittest --verbose torch_test.${name}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

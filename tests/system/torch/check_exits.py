@@ -4,10 +4,12 @@ Each rank that passes prints OK.
 """
 
 import atexit
+import contextlib
 import datetime
 import os
 import signal
 import sys
+import threading
 import time
 import unittest
 
@@ -63,8 +65,37 @@ def destroy_group_beside_forked_child() -> None:
     print("OK")
 
 
+def exit_beside_receiving_daemon() -> None:
+    def receive_commands() -> None:
+        while True:
+            with contextlib.suppress(RuntimeError):
+                dist.recv(torch.ones(1), 1)
+
+    dist.barrier()
+    if RANK == 0:
+        threading.Thread(target=receive_commands, daemon=True).start()
+    elif RANK == 1:
+        with CHECKS.assertRaisesRegex(RuntimeError, "its peer has ended"):
+            dist.recv(torch.ones(1), 0)
+    print("OK")
+
+
+def pause_with_raised_timeout() -> None:
+    group = dist.new_group(timeout=datetime.timedelta(seconds=4))
+    group.set_timeout(datetime.timedelta(minutes=2))
+    process_id = torch.tensor(os.getpid())
+    dist.broadcast(process_id, 1)
+    if RANK == 0:
+        os.kill(int(process_id), signal.SIGSTOP)
+        work = dist.barrier(group, async_op=True)
+        time.sleep(8)
+        has_failed = work.is_completed()
+        os.kill(int(process_id), signal.SIGCONT)
+        print("barrier:", "failed" if has_failed else "waits")
+    dist.barrier()
+
+
 def kill_peer_of_many_groups() -> None:
-    """Each group needs a refusal, and with one address 13 s bring at most 19."""
     groups = [dist.new_group() for _ in range(24)]
     for group in groups:
         dist.barrier(group)

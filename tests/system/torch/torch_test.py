@@ -3,7 +3,7 @@
 import os
 import signal
 import unittest
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from mpi_test import BUILD_DIRECTORY, SOURCE_DIRECTORY, MpiTestCase, Program
 from torch_job import start_ranks
@@ -12,8 +12,9 @@ TORCH_PYTHON = os.environ["SPRAY_TORCH_PYTHON"]
 
 
 class TorchTestCase(MpiTestCase):
-    def start_script(self, path: str, *arguments: str) -> list[Program]:
-        command = [str(SOURCE_DIRECTORY / path), *arguments]
+    def start_script(self, path: str, *arguments: str, options: Sequence[str] = ()) -> list[Program]:
+        """`options` are those of torchrun."""
+        command = [*options, str(SOURCE_DIRECTORY / path), *arguments]
         ranks = start_ranks(self.hosts, TORCH_PYTHON, BUILD_DIRECTORY, command, self.variables)
         return [self.add_program(process) for process in ranks]
 
@@ -46,6 +47,9 @@ class SlowExitTest(TorchTestCase):
 
     def test_receive_from_any_rank_fails_when_all_have_ended(self) -> None:
         self.check_case("receive_until_all_peers_end")
+
+    def test_daemon_thread_that_receives_does_not_abort_the_exit(self) -> None:
+        self.check_case("exit_beside_receiving_daemon")
 
     def test_forked_child_does_not_hide_a_destroyed_group(self) -> None:
         self.check_case("destroy_group_beside_forked_child")
@@ -95,16 +99,47 @@ class SlowFailedRankTest(TorchTestCase):
         )
 
 
-class SlowKnownIssueKilledGroupsTest(TorchTestCase):
-    def setUp(self) -> None:
-        super().setUp()
+class SlowKilledGroupsTest(TorchTestCase):
+    def test_every_group_notices_a_killed_host_within_13_seconds(self) -> None:
+        """It needs no refusal: 13 s would bring at most 19 for the 24 groups."""
         self.hosts = self.hosts[:2]
         for host in self.hosts:
             host.plane_count = 1
+        self.hosts[0].add_filter_rule("ip protocol icmp drop")
         self.variables = {"SPRAY_PLANES": "2", "SPRAY_TORCH_THREADS": "1"}
         ranks = self.start_script("tests/system/torch/check_exits.py", "kill_peer_of_many_groups")
-        self.result = ranks[0].wait_for_line("waiting groups:")
+        self.assertEqual(ranks[0].wait_for_line("waiting groups:"), "waiting groups: 0\n")
+
+
+class SlowIpv6Test(TorchTestCase):
+    def test_first_contact_needs_neither_of_the_first_two_planes(self) -> None:
+        """The addresses have little in common, so that a short name would have only two."""
+        self.hosts = self.hosts[:1]
+        addresses = ["fd00:" + ":".join([str(number) * 4] * 7) for number in (1, 2, 3, 4)]
+        host = self.hosts[0]
+        for address in addresses:
+            host.run_tool(f"ip address add {address} dev lo nodad")
+        host.run_tool("nft add table ip6 faults")
+        host.run_tool("nft add chain ip6 faults input { type filter hook input priority 0 ; }")
+        for address in addresses[:2]:
+            host.run_tool(f"nft add rule ip6 faults input ip6 daddr {address} drop")
+        self.variables["SPRAY_ADDRESSES"] = ",".join(addresses)
+        (ranks,) = self.start_script(
+            "tests/system/torch/check_exits.py", "check_sum", options=["--nproc-per-node=2"]
+        )
+        self.assertEqual(self.wait_for_success(ranks).count("OK"), 2)
+
+
+class SlowKnownIssueRaisedTimeoutTest(TorchTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.hosts = self.hosts[:2]
+        self.variables = {"SPRAY_TORCH_THREADS": "1"}
+        ranks = self.start_script("tests/system/torch/check_exits.py", "pause_with_raised_timeout")
+        self.result = ranks[0].wait_for_line("barrier:")
+        for rank in ranks:
+            rank.wait_for_exit()
 
     @unittest.expectedFailure
-    def test_every_group_notices_a_killed_host_within_13_seconds(self) -> None:
-        self.assertEqual(self.result, "waiting groups: 0\n")
+    def test_raised_timeout_applies_to_a_paused_rank(self) -> None:
+        self.assertEqual(self.result, "barrier: waits\n")
