@@ -27,7 +27,7 @@ std::optional<std::uint64_t> read_number(const std::string& path, std::string_vi
   return file >> value ? std::optional{value} : std::nullopt;
 }
 
-// The directories of this process's control group and of its ancestors, in the hierarchy of
+// The distinct directories of this process's control group and its ancestors, in the hierarchy of
 // version 1 for `controller`, or in that of version 2 if `controller` is empty.
 std::vector<std::string> list_control_groups(const std::string& controller = {}) {
   const std::string root = "/sys/fs/cgroup/" + controller;
@@ -40,7 +40,7 @@ std::vector<std::string> list_control_groups(const std::string& controller = {})
     if (end != std::string::npos &&
         ("," + line.substr(first, end - first) + ",").find("," + controller + ",") !=
             std::string::npos) {
-      for (std::string group = line.substr(end + 1); !group.empty();
+      for (std::string group = line.substr(end + 1); group.size() > 1;
            group.erase(group.rfind('/'))) {
         directories.push_back(root + group);
       }

@@ -36,7 +36,7 @@ class WorkerMemorySizeTest(ClusterTestCase):
     def start_command(self, command: str, worker_count: int, *options: str) -> SprayProcess:
         coordinator = self.start_spray(
             *(command, "job.toml", "--output=out", f"--listen={self.address}", *options),
-            f"--expect-workers={worker_count}",
+            *(f"--expect-workers={worker_count}", "--join-timeout=60s"),
         )
         coordinator.wait_for_log("listening at")
         return coordinator
@@ -57,8 +57,15 @@ class WorkerMemorySizeTest(ClusterTestCase):
 
         coordinator = self.start_command(command, 1, "--resume")
 
-        coordinator.wait_for_log("epoch \\d+ starts|lack the memory|finished in")
-        self.assertNotIn("lack the memory", coordinator.log)
+        self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
+
+    def assert_group_suffices(self, command: str) -> None:
+        """Half of the limit would not hold the leaves."""
+        self.set_group_sizes(360, 0)
+        coordinator = self.start_command(command, 1)
+
+        self.start_group_worker(0)
+
         self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
 
     def test_a_worker_keeps_its_inherited_size_for_the_next_run_coordinator(self) -> None:
@@ -67,12 +74,8 @@ class WorkerMemorySizeTest(ClusterTestCase):
     def test_a_worker_keeps_its_inherited_size_for_the_next_sweep_coordinator(self) -> None:
         self.assert_worker_keeps_inherited_size("sweep")
 
+    def test_a_single_worker_has_the_whole_limit_of_its_group(self) -> None:
+        self.assert_group_suffices("run")
+
     def test_a_sweep_reserves_nothing_in_a_group_without_its_coordinator(self) -> None:
-        self.set_group_sizes(480, 0)
-        coordinator = self.start_command("sweep", 1)
-
-        self.start_group_worker(0)
-
-        coordinator.wait_for_log("lack the memory|finished in")
-        self.assertNotIn("lack the memory", coordinator.log)
-        self.assertEqual(coordinator.wait_for_exit(), 0, coordinator.log)
+        self.assert_group_suffices("sweep")
