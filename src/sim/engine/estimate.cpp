@@ -85,6 +85,8 @@ constexpr double kBytesPerIncastWrite = 450.0;  // Its record, and the copies th
 constexpr double kRecoveryBytesPerPacket = 0.06;
 constexpr double kPaceBytesPerPacket = 1.0;
 constexpr double kPaceBytesPerWrite = 96.0;
+// With workers, the coordinator decodes and replays those while the workers keep their memory.
+constexpr double kCoordinatorPaceBytesPerPacket = 10.0;
 constexpr double kBytesPerLeafBin = 32.0;
 constexpr double kBytesPerTotalBin = 200.0;  // The report keeps those of five steps.
 // The results, and then their tree and text for summary.json.
@@ -367,19 +369,23 @@ double estimate_incast_size(const Model& model, std::uint32_t leaf) {
   return kBytesPerIncastWrite * receiver_write_count;
 }
 
+bool records_pace(const Model& model) {
+  return metrics::has_complete_records(model.environment.plan) &&
+         std::ranges::any_of(model.scenario.get_judged_faults(), [&](const Fault& fault) {
+           return metrics::is_judged_failure(fault, model.scenario.fabric);
+         });
+}
+
 // Of the records that the P3 verdict keeps for a step.
 double estimate_failover_size(const Model& model, std::uint32_t leaf) {
   const std::vector<Fault>& faults = model.scenario.get_judged_faults();
   const workload::TrafficPlan& plan = model.environment.plan;
   const workload::TrafficLoad load = plan.compute_incoming_load(model.topology.get_leaf_nics(leaf));
   const auto write_count = static_cast<double>(load.write_count);
-  const bool has_pace =
-      metrics::has_complete_records(plan) && std::ranges::any_of(faults, [&](const Fault& fault) {
-        return metrics::is_judged_failure(fault, model.scenario.fabric);
-      });
   return (faults.empty() ? 0.0 : kRecoveryBytesPerPacket * load.packet_count) +
-         (has_pace ? kPaceBytesPerPacket * load.packet_count + kPaceBytesPerWrite * write_count
-                   : 0.0);
+         (records_pace(model)
+              ? kPaceBytesPerPacket * load.packet_count + kPaceBytesPerWrite * write_count
+              : 0.0);
 }
 
 // The output bins in which a NIC places a packet, if it receives `load` in `step_count` steps.
@@ -616,9 +622,12 @@ std::uint64_t estimate_memory_size(const Model& model, std::uint32_t thread_coun
 std::uint64_t estimate_workers_memory_size(const Model& model, std::uint32_t worker_count) {
   // The coordinator analyzes the logs on several threads.
   const std::uint64_t size = estimate_memory_size(model, std::max(worker_count, 2U));
+  const double pace_size = records_pace(model) ? kCoordinatorPaceBytesPerPacket *
+                                                     model.environment.plan.get_packet_count()
+                                               : 0.0;
   return size + worker_count * estimate_model_memory_size(model) +
-         static_cast<std::uint64_t>(kWorkerShare *
-                                    static_cast<double>(sum_leaf_memory_sizes(model)));
+         static_cast<std::uint64_t>(
+             pace_size + kWorkerShare * static_cast<double>(sum_leaf_memory_sizes(model)));
 }
 
 }  // namespace spray::engine

@@ -24,19 +24,20 @@ constexpr double kLongRoundTripCount = 10.0;
 // Each stores a whole packet, which takes longer than its delay with a large MTU.
 constexpr double kForwardingLinkCount = 4.0;
 // The writes that end within so many round trips of a NIC's last have parity at once. Equal writes
-// end in turn, unless jitter or losses disturb the order. Of drawn ones, the short end early.
+// end in turn, unless losses disturb the order. Of drawn ones, the short end early.
 constexpr double kOrderedTailRoundTripCount = 2.4;
-constexpr double kDisturbedTailRoundTripCount = 5.3;
+constexpr double kDisturbedTailRoundTripCount = 3.5;
 constexpr double kMinDisturbingLossRate = 0.004;
 constexpr double kDrawnTailRoundTripCount = 1.4;
 // As in Sender::count_parity_rows: the packets for each row with one peer, and with several.
 constexpr double kMinPacketsPerParityRow = 16.0;
 constexpr double kMaxPacketsPerParityRow = 100.0;
-// A NIC that has confirmed a loss sends the most rows, also for a write below a full stripe. These
-// shares of the writes have them if a plane's packets are lost for that many round trips.
+// A NIC that has confirmed a loss sends the most rows, also for a write below a full stripe. This
+// share of the long writes has them if a plane's packets are lost for that many round trips.
 constexpr double kLossyLongWriteShare = 0.3;
-constexpr double kLossyShortWriteShare = 0.12;
 constexpr double kLossyRoundTripCount = 8.0;
+// A block whose rows are lost keeps its accumulators after its write: for each NIC at a rate of 1.
+constexpr double kStrandedRowCount = 0.4;
 
 // The share of the writes of `block` that are larger than `size`.
 double compute_larger_share(const TrafficBlock& block, double size) {
@@ -56,7 +57,6 @@ struct NicWrites {
   double exposed_packet_count = 0.0;
   double long_write_count = 0.0;  // Those that fill a stripe.
   bool has_drawn_sizes = false;
-  bool has_jitter = false;
 };
 
 Seconds compute_transmit_time(const Model& model, NicId nic, const workload::TrafficLoad& load) {
@@ -118,7 +118,6 @@ NicWrites sum_nic_writes(const Model& model, NicId nic, workload::EdgeDirection 
     const Seconds round_duration = writes.duration + round_trip / 2;
     const double round_count = std::min(1 + block.jitter / round_duration / 2,
                                         std::max(kMaxBurstRoundShare * block.round_count, 1.0));
-    writes.has_jitter |= block.jitter != Picoseconds{0};
     writes.burst_packet_count += part.packet_count * round_count;
     const Seconds block_duration =
         block.round_count > 1 ? block.round_count * round_duration : active_duration;
@@ -141,7 +140,7 @@ NicWrites sum_nic_writes(const Model& model, NicId nic, workload::EdgeDirection 
 double estimate_parity_row_count(const Model& model, const NicWrites& writes) {
   const workload::TrafficLoad& load = writes.load;
   const Seconds round_trip = model.environment.profile.round_trip;
-  const bool is_disturbed = writes.has_jitter || model.loss_rates.mean >= kMinDisturbingLossRate;
+  const bool is_disturbed = model.loss_rates.mean >= kMinDisturbingLossRate;
   const Seconds tail_duration = round_trip * (writes.has_drawn_sizes ? kDrawnTailRoundTripCount
                                               : is_disturbed         ? kDisturbedTailRoundTripCount
                                                                      : kOrderedTailRoundTripCount);
@@ -158,8 +157,11 @@ double estimate_parity_row_count(const Model& model, const NicWrites& writes) {
   const double loss_weight =
       std::min(1.0, writes.duration / (kLossyRoundTripCount * round_trip)) *
       std::min(1.0, model.loss_rates.mean * model.scenario.fabric.plane_count);
+  // As in Sender::open_parity_block, a short write has a row only in its share of the tail.
+  const double short_row_count =
+      std::min(packet_count, transport::kMaxStripeSize / 2.0) / kMinPacketsPerParityRow;
   const double row_count =
-      std::lerp(kLossyShortWriteShare * loss_weight,
+      std::lerp(short_row_count * loss_weight,
                 std::lerp(min_row_count, max_row_count, kLossyLongWriteShare * loss_weight),
                 writes.long_write_count / static_cast<double>(load.write_count));
   return std::min<double>(write_count * row_count, transport::kParityAccumulatorCount);
@@ -178,12 +180,29 @@ double count_busy_ports(const Model& model, NicId nic, const NicWrites& writes) 
   return port_count * std::sqrt(std::min(1.0, config.get_uplink_capacity() / config.nics_per_leaf));
 }
 
+double count_line_rate_packets(const Model& model, NicId nic, const NicWrites& writes,
+                               Picoseconds duration) {
+  return count_busy_ports(model, nic, writes) *
+         (kForwardingLinkCount + Seconds(duration) / model.network.full_packet_duration);
+}
+
+// If the first ACK takes far longer than the configured round trip, the packets that precede it are
+// retransmitted meanwhile, at growing intervals.
+NicWrites add_spurious_packets(const Model& model, NicId nic, NicWrites writes) {
+  const Picoseconds round_trip = model.scenario.fabric.get_unloaded_round_trip();
+  const double copy_count =
+      std::sqrt(Seconds(model.scenario.hardware.get_max_round_trip_delay()) / (2 * round_trip));
+  const double first_count = 2 * count_line_rate_packets(model, nic, writes, round_trip);
+  for (double* const count : {&writes.burst_packet_count, &writes.load.packet_count}) {
+    *count = std::max(*count, copy_count * std::min(*count, first_count));
+  }
+  return writes;
+}
+
 // Adds the packets of `writes` that cross the ports of `nic` in `duration`.
 void add_packets(const Model& model, NicId nic, const NicWrites& writes, Picoseconds duration,
                  PacketCounts& counts) {
-  const double line_rate_count =
-      count_busy_ports(model, nic, writes) *
-      (kForwardingLinkCount + Seconds(duration) / model.network.full_packet_duration);
+  const double line_rate_count = count_line_rate_packets(model, nic, writes, duration);
   counts.peak_sum += std::min(line_rate_count, writes.burst_packet_count);
   counts.concurrent += std::min(line_rate_count, writes.load.packet_count);
 }
@@ -204,7 +223,8 @@ FlightLoad estimate_flight_load(const Model& model, std::uint32_t leaf) {
          {writes, sum_nic_writes(model, nic, workload::EdgeDirection::kIncoming)}) {
       add_packets(model, nic, part, get_window_duration(config), flight.window);
       if (hardware_delay != Picoseconds{0}) {
-        add_packets(model, nic, part, hardware_delay, flight.hardware);
+        add_packets(model, nic, add_spurious_packets(model, nic, part), hardware_delay,
+                    flight.hardware);
       }
     }
     if (writes.load.packet_count == 0.0) {
@@ -235,6 +255,10 @@ FlightLoad estimate_flight_load(const Model& model, std::uint32_t leaf) {
   for (double* const count : {&flight.window.concurrent, &flight.round_trip.concurrent,
                               &flight.hardware.concurrent, &flight.parity_row_count}) {
     *count *= active_share;
+  }
+  if (flight.parity_row_count != 0.0) {
+    flight.parity_row_count += kStrandedRowCount * std::min(model.loss_rates.mean, 1.0) *
+                               flight.exposed_share * static_cast<double>(nics.size());
   }
   return flight;
 }

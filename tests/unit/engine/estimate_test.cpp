@@ -138,10 +138,49 @@ TEST(EstimateTest, QueuePairsAndLongCablesKeepMorePacketsInFlight) {
         std::pair("fabric = { hosts = 512 }\nhardware = { preset = 'typical', "
                   "fabric_link_delay_spread = '20us' }\n"
                   "traffic = [{ pattern = 'permutation', size = '4MiB' }]",
-                  649)}) {
+                  649),
+        std::pair(
+            "fabric = { hosts = 512 }\nhardware = { fabric_link_delay_spread = '50us' }\n"
+            "traffic = [{ pattern = 'ring', size = '2MiB', rounds = 2, placement = 'random' }]",
+            1002),
+        std::pair("fabric = { hosts = 512 }\nhardware = { nic_latency = '100us' }\n"
+                  "traffic = [{ pattern = 'all-reduce', size = '8MiB', group_size = 4 }]",
+                  1231)}) {
     const auto size = static_cast<double>(estimate_run_size(parse_scenario(tables)) >> 20);
     EXPECT_NEAR(size, peak_mebibytes, 0.2 * peak_mebibytes) << tables;
   }
+}
+
+TEST(EstimateTest, JitterAddsNoParityRowsToRealPayloads) {
+  const Model model(parse_scenario(R"(
+    fabric = { hosts = 320, nics_per_leaf = 32 }
+    transport = { mtu = 16384 }
+    job = { payload = "bytes" }
+    [[traffic]]
+    pattern = "all-to-all"
+    size = "256KiB"
+    group_size = 32
+    placement = "random"
+    jitter = "20us")"));
+  constexpr double kPeakMebibytes = 731;
+  EXPECT_NEAR(static_cast<double>(estimate_memory_size(model, /*thread_count=*/2) >> 20),
+              kPeakMebibytes, 0.2 * kPeakMebibytes);
+}
+
+TEST(EstimateTest, CoordinatorHoldsThePaceRecordsBesideItsWorkers) {
+  const Model model(parse_scenario(R"(
+    fabric = { hosts = 320, nics_per_leaf = 32 }
+    transport = { mtu = 65536 }
+    fault = [{ target = "spine", kind = "down", at = "20us" }]
+    [[traffic]]
+    pattern = "all-to-all"
+    size = "4MiB"
+    group_size = 64
+    placement = "random"
+    jitter = "20us")"));
+  constexpr double kPeakMebibytes = 537;
+  EXPECT_NEAR(static_cast<double>(estimate_workers_memory_size(model, /*worker_count=*/2) >> 20),
+              kPeakMebibytes, 0.2 * kPeakMebibytes);
 }
 
 double estimate_mebibytes(const std::string& blocks) {

@@ -1,0 +1,41 @@
+"""Expected failures of forecasts. See docs/known-issues.md."""
+
+import json
+import unittest
+
+from cli_testing import CliTestCase
+
+# Without faults, its steps become 2 us slower within 500 steps. The faults delay that.
+DRIFTING_SCENARIO = """
+seed = 7175
+fabric = { hosts = 12, nics_per_host = 1, planes = 4, nics_per_leaf = 4, spines = 4 }
+transport = { timeout = "10ms" }
+job = { steps = 1000, step_period = "100ms" }
+output = { writes = false, bin = "1s" }
+traffic = [
+  { pattern = "ring", size = "128KiB" },
+  { pattern = "all-to-all", size = "32KiB", every = 20 },
+]
+fault_process = [
+  { target = "fabric-link", kind = "down", silent = true, per_hour = 23.6, repair_time = ["32976505ns", "186866861ns"] },
+  { target = "nic-link", kind = "down", silent = true, per_hour = 7.194, repair_time = ["1426435871ns", "8083136601ns"] },
+]
+"""
+
+
+class SlowKnownIssueForecastTest(CliTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.write_file("job.toml", DRIFTING_SCENARIO)
+        self.run_spray("run", "job.toml", "--control", "--threads=1", "--output=run")
+        self.run_spray("forecast", "job.toml", "--duration=100s", "--threads=2", "--output=out")
+
+    @unittest.expectedFailure
+    def test_small_loss_of_a_job_whose_healthy_steps_drift(self) -> None:
+        steps = self.read_summary("run")["steps"]
+        expected_ns = sum(step["slowest_ns"] - step["control_slowest_ns"] for step in steps)
+        lost_ns = json.loads(self.read_file("out/forecast.json"))["lost_ns"]
+
+        is_covered = lost_ns["low"] <= expected_ns <= lost_ns["high"]
+        is_near = expected_ns / 2 <= lost_ns["estimate"] <= 2 * expected_ns
+        self.assertTrue(is_covered or is_near, (expected_ns, lost_ns))
