@@ -107,12 +107,13 @@ PlaneMask CoreHealth::find_retired_planes(const Route& route, Picoseconds now) c
   return planes;
 }
 
-PlaneMask CoreHealth::find_suspect_planes(const Route& route) const {
+PlaneMask CoreHealth::find_suspect_planes(const Route& route, Picoseconds now) const {
   PlaneMask planes = 0;
   for (const Entry& entry : find_entries(make_core_key(route, 0), kFieldWidth)) {
     // An entry of retire_core has lost no packet, and has no effect after its hold time.
-    planes |=
-        entry.expiry_time != entry.hold_end_time ? PlaneMask{1} << get_key_plane(entry.key) : 0;
+    if (entry.expiry_time > now && entry.expiry_time != entry.hold_end_time) {
+      planes |= PlaneMask{1} << get_key_plane(entry.key);
+    }
   }
   return planes;
 }

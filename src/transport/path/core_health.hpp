@@ -35,7 +35,7 @@ class CoreHealth {
 
   [[nodiscard]] PlaneMask find_retired_planes(const Route& route, Picoseconds now) const;
   // Those in which the core has lately lost a packet.
-  [[nodiscard]] PlaneMask find_suspect_planes(const Route& route) const;
+  [[nodiscard]] PlaneMask find_suspect_planes(const Route& route, Picoseconds now) const;
 
   [[nodiscard]] std::size_t get_memory_size() const { return entries_.get_memory_size(); }
 

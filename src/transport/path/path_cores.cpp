@@ -6,7 +6,7 @@ namespace spray::transport {
 
 PlaneMask PathHealth::find_retired_cores(const NicContext& nic, const CoreHealth::Route& route,
                                          bool avoids_suspects, Picoseconds now) const {
-  return (avoids_suspects ? cores_.find_suspect_planes(route) : 0) |
+  return (avoids_suspects ? cores_.find_suspect_planes(route, now) : 0) |
          cores_.find_retired_planes(route, now) |
          drains_.find_cores(nic.profile->topology->get_pod(nic.location.leaf), route.pod,
                             route.spine, route.core_code - 1);
