@@ -22,6 +22,20 @@ traffic = [{ pattern = "incast", size = "16KiB" }]
 fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "1Gbps", duration = "1ms" }]
 """
 
+FAILURE_AFTER_A_REPAIR = """
+seed = 129
+fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 16, planes = 2, spines = 8, link_delay = "3us" }
+transport = { path_label = "entropy", timeout = "10ms" }
+traffic = [
+  { pattern = "incast", senders = 63, size = 13758 },
+  { pattern = "ring", hosts = "0-1,16-17", size = 2978180, start = "5ms" },
+]
+fault = [
+  { target = "nic", nic = 0, kind = "degrade", rate = "8Mbps", duration = "3ms" },
+  { target = "spine", kind = "down", at = "5010us", silent = true },
+]
+"""
+
 
 class KnownIssueLossTimerTest(IncastTestCase):
     def run_scenario(self, scenario: str) -> None:
@@ -38,3 +52,10 @@ class KnownIssueLossTimerTest(IncastTestCase):
     @unittest.expectedFailure
     def test_incast_holds_when_its_slow_receiver_is_repaired(self) -> None:
         self.assert_within_limits(BRIEFLY_SLOW_RECEIVER, fair_share_us=[1084, 94.5, 94.5])
+
+    @unittest.expectedFailure
+    def test_ring_recovers_from_a_failure_soon_after_the_repair_of_a_slow_nic(self) -> None:
+        self.run_incast(FAILURE_AFTER_A_REPAIR)
+        ring = self.read_summary("last")["traffic"][1]
+        # It needs 135 us, and P3 allows 200 us for the recovery.
+        self.assertLess(ring["writes"]["completion_ns"]["max"], 400_000)

@@ -188,9 +188,9 @@ TimeoutResult FabricLossDetector::handle_stripe_timeout(LossRecovery& recovery,
   // A timely sibling shows that the link is repaired, and the lease can end before `due_time`.
   const bool has_timely_sibling =
       stripe.first_rtt != 0 && !is_slow_round_trip(profile, convert_to_duration(stripe.first_rtt));
+  const KeepaliveLease lease = prober_.get_lease(connection_index);
   if (const Picoseconds due_time =
-          prober_.get_lease(connection_index)
-              .find_loss_time(profile, stripe.send_time, connection.flight.packet_count);
+          lease.find_loss_time(profile, stripe.send_time, connection.flight.packet_count);
       due_time > now && !has_timely_sibling) {
     recovery.get_stripes().set_timer(
         stripe_id,
@@ -198,11 +198,13 @@ TimeoutResult FabricLossDetector::handle_stripe_timeout(LossRecovery& recovery,
     return {};
   }
   // A stripe that was never queried is asked about first, even past the loss timeout: the endpoint
-  // itself may have been paused.
+  // itself may have been paused. The ACKs of a backlog that has ended stretch that timeout.
   const Picoseconds age = now - stripe.send_time - stripe.timer_jitter * profile.packet_time;
   const bool is_past_timeout =
-      stripe.has_own_timer && (stripe.has_sibling || age >= loss_timeout ||
-                               is_retransmission_due(recovery, context, stripe, load));
+      stripe.has_own_timer &&
+      (stripe.has_sibling || age >= loss_timeout ||
+       lease.has_ended_since(stripe.send_time, now - profile.loss_deadline) ||
+       is_retransmission_due(recovery, context, stripe, load));
   if (stripe.has_own_timer && (is_past_timeout || stripe.query_count > 1) &&
       prober_.has_progress_timeout(profile, connection.liveness, connection_index, loss_timeout,
                                    now)) {

@@ -79,6 +79,11 @@ bool FabricLossDetector::handle_probe_reply(LossRecovery& recovery, const Contex
   prober_.record_congestion(nic, header, connection_index, now);
   // It shows neither a route nor a round trip.
   if (is_keepalive(header)) {
+    // The backlog has ended, and the probe timer still allows for its length.
+    if (header.probe.round_time_ps == 0 && liveness.is_silent()) {
+      nic.queue_probe(header.source, PlaneMask{1} << plane, header.label, now).flags =
+          HeaderFlags::kHasLowPriority;
+    }
     return true;
   }
   if (is_reply_overtaken(recovery, context, header.probe)) [[unlikely]] {
@@ -105,11 +110,13 @@ bool FabricLossDetector::handle_probe_reply(LossRecovery& recovery, const Contex
       }
     }
     // The only route left may be slower than the loss timeout.
-    if (indicates_fault(context.get_profile(), rtt)) {
-      liveness.rtt_class = ConnectionLiveness::RttClass::kSlow;
+    if (!prober_.get_lease(connection_index).has_ended_since(send_time, now)) {
+      if (indicates_fault(context.get_profile(), rtt)) {
+        liveness.rtt_class = ConnectionLiveness::RttClass::kSlow;
+      }
+      recovery.get_rtt(connection).record_probe_rtt(context.get_profile(), rtt, now);
+      recovery.update_expiry_age(connection);
     }
-    recovery.get_rtt(connection).record_probe_rtt(context.get_profile(), rtt, now);
-    recovery.update_expiry_age(connection);
   } else if (is_slow && !is_superseded && liveness.state == ConnectionLiveness::State::kDataProbe &&
              !paths.has_verified_route) {
     // A data probe ends each silence long before a slow reply, and could always take a dead plane.

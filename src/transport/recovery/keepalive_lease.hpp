@@ -33,6 +33,12 @@ struct KeepaliveLease {
     return now < end_time ? request_interval : Picoseconds{0};
   }
 
+  // Whether a packet of `send_time` has met a backlog that has ended. Its delay then says nothing
+  // about later packets.
+  [[nodiscard]] bool has_ended_since(Picoseconds send_time, Picoseconds now) const {
+    return send_time < end_time && end_time <= now;
+  }
+
   // The time before which no timer declares a packet of `send_time` lost. Each of the connection's
   // `packet_count` packets in flight takes one request interval.
   [[nodiscard]] Picoseconds find_loss_time(const Profile& profile, Picoseconds send_time,

@@ -107,6 +107,10 @@ void SilenceProber::record_congestion(NicContext& nic, const PacketHeader& heade
   if (!had_lease && now < silence.lease.end_time) {
     silence.request_time = now + draw_interval(nic, silence.lease.request_interval);
   }
+  if (had_lease && now >= silence.lease.end_time) {
+    silence.probe_rtt = Picoseconds{0};
+    silence.slow_planes = 0;
+  }
   if ((header.flags & HeaderFlags::kHasCongestionAge) != 0 &&
       (silence.has_begun != 0 || round_time.count() != 0)) {
     silence.congestion_time =
@@ -164,6 +168,9 @@ void SilenceProber::record_reply(const Profile& profile, const PacketHeader& hea
     }
   }
   const Picoseconds reply_interval = now - std::exchange(silence.reply_time, now);
+  if (get_lease(connection_index).has_ended_since(send_time, now)) {
+    return;
+  }
   silence.probe_rtt =
       is_urgent ? std::max(rtt, silence.probe_rtt - reply_interval / kDrainRoundTripCount) : rtt;
   silence.min_probe_rtt = is_urgent ? rtt : std::min(silence.min_probe_rtt, rtt);

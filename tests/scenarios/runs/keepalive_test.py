@@ -62,6 +62,17 @@ fault = [
         ring = self.read_summary("last")["traffic"][1]
         self.assertLess(ring["writes"]["completion_ns"]["max"], 450_000)  # Seven planes need 371 us.
 
+    def test_incast_ends_soon_after_the_repair_of_its_receiver(self) -> None:
+        scenario = """
+seed = 150
+fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 16, planes = 1, spines = 8 }
+transport = { path_label = "entropy" }
+traffic = [{ pattern = "incast", senders = 63, size = 5938 }]
+fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "11Mbps", direction = "down", duration = "6ms" }]
+"""
+        self.assertEqual(self.list_errors(scenario), [])
+        self.assertLess(self.read_summary("last")["steps"][0]["slowest_ns"], 7_000_000)
+
     def test_keepalives_end_with_the_receiver_or_its_links(self) -> None:
         for fault, timeout_count in (
             ('target = "host", host = 0, kind = "crash"', 3),
