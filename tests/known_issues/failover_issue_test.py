@@ -24,6 +24,30 @@ fabric = { hosts = 128, nics_per_host = 1, nics_per_leaf = 64 }
 traffic = [{ pattern = "all-to-all", size = "1MB", placement = "random" }]
 fault = [{ target = "nic-link", kind = "down", at = "142us", silent = true }]
 """
+BETWEEN_PODS = """
+fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 4, planes = 2, pods = 2, cores = 1, core_link_delay = "5us" }
+traffic = [{ pattern = "all-to-all", size = 750000, placement = "random" }]
+fault = [{ target = "core-link", kind = "down", at = "150us", silent = true }]
+"""
+# Both hold on ideal hardware.
+PAIRWISE_EXCHANGE_ON_TYPICAL_HARDWARE = """
+fabric = { hosts = 32, nics_per_host = 1, nics_per_leaf = 8 }
+hardware = { preset = "typical" }
+traffic = [{ pattern = "all-to-all", size = 2290322, window = 4, placement = "random" }]
+fault = [{ target = "nic-link", kind = "down", at = "48us", silent = true }]
+"""
+RING_ROUNDS_ON_TYPICAL_HARDWARE = """
+fabric = { hosts = 64, nics_per_host = 1, nics_per_leaf = 16 }
+hardware = { preset = "typical" }
+traffic = [{ pattern = "ring", size = 5374180, rounds = 18, placement = "random" }]
+fault = [{ target = "leaf", kind = "down", at = "390us", silent = true }]
+"""
+# A connection has the rate of one among 511 peers at 100 Gbit/s, and the leaf as many of the NICs.
+MANY_PEERS_BESIDE_A_DEAD_LEAF = """
+fabric = { hosts = 128, nics_per_host = 1, nics_per_leaf = 8, link_rate = "25Gbps" }
+traffic = [{ pattern = "all-to-all", size = "512KiB", placement = "random" }]
+fault = [{ target = "leaf", kind = "down", at = "100us", silent = true }]
+"""
 
 
 class SlowKnownIssueFailoverTest(FailoverTestCase):
@@ -58,3 +82,19 @@ class SlowKnownIssueFailoverTest(FailoverTestCase):
     @unittest.expectedFailure
     def test_last_rounds_into_a_receiver_with_a_dead_link(self) -> None:
         self.assert_promise_holds(LATE_RECEIVER, 7030, 7037)
+
+    @unittest.expectedFailure
+    def test_all_to_all_between_pods(self) -> None:
+        self.assert_promise_holds(BETWEEN_PODS, 1)
+
+    @unittest.expectedFailure
+    def test_pairwise_exchange_on_typical_hardware(self) -> None:
+        self.assert_promise_holds(PAIRWISE_EXCHANGE_ON_TYPICAL_HARDWARE, 1)
+
+    @unittest.expectedFailure
+    def test_ring_rounds_on_typical_hardware(self) -> None:
+        self.assert_promise_holds(RING_ROUNDS_ON_TYPICAL_HARDWARE, 12)
+
+    @unittest.expectedFailure
+    def test_many_peers_beside_a_dead_leaf(self) -> None:
+        self.assert_promise_holds(MANY_PEERS_BESIDE_A_DEAD_LEAF, 1)
