@@ -10,7 +10,7 @@ A single machine cannot answer these: campus.toml needs about 140 GiB, and each 
 
 ## Results
 
-One run each at c5e3d2dc, which still had the [route checks](route-checks.md), on 32 machines of 8 cores with default options. Every write was ok.
+One run each at c5e3d2dc, which had the first design of the [route checks](route-checks.md), on 32 machines of 8 cores with default options. Every write was ok.
 
 | Scenario | Slowest write, us | Over ideal | P3 | Wall seconds | suspects.csv |
 | --- | --: | --: | --- | --: | --- |

@@ -66,8 +66,8 @@ Seeds from 1001, which were not used for the design. Times are geometric means o
 | A NIC that is up for 2 to 30 us in 20 to 1,000 | 150 | 13 | 7 | 0.97 | 8.5 |
 | A NIC that drops 50 to 97% | 150 | 1 | 0 | 0.84 | 3.4 |
 
-The last two rows include the [route checks](route-checks.md), which were removed later. Their single runs depend on which probe gets through.
-With route checks, 9 slow receivers fail instead of 5, four of them without an outage, and the jobs with up to 5 peers take 1.08 of the time, at worst 3.6.
+The last two rows include the first design of the [route checks](route-checks.md), which was replaced later. Their single runs depend on which probe gets through.
+With that design, 9 slow receivers fail instead of 5, four of them without an outage, and the jobs with up to 5 peers take 1.08 of the time, at worst 3.6.
 A check's probe is one more header of each sender, opens no connection, and its reply is no answer. Keeping those replies out of the keepalives' turns gave 8, and is not in the code.
 The main job with 128 hosts keeps its digest, and the twelve short steps their times. A NIC that has received a probe, a query or a trimmed header holds 56 more bytes a plane.
 

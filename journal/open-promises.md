@@ -49,7 +49,6 @@ Counts are runs that miss the promise. Unless a row says otherwise, its seeds we
 | Case | Cause | Tried |
 | --- | --- | --- |
 | A pairwise exchange beside one failure: 14 of 24 random ones have a receiver below 85% in some window, against 15 | A receiver answers its rounds in order, so it idles for the whole lag of a late member. On typical hardware, healthy exchanges have such windows too | The [three](bugs/pairwise-timeout-beside-slow-member.md) [fixes](bugs/pairwise-new-connections-on-dead-leaf.md) [of](bugs/pairwise-slot-packets-on-dead-spine.md) the total goodput. Passing over a late round was [slower](pairwise-exchange.md) |
-| Short writes beside a dead port: 19 of the 21 misses in 200 mixed incasts have a fault, and 24 of 60 incasts between pods miss | Only a timer that allows for full queues finds the loss, later still beside a trimmed sibling or from a busy NIC. The retransmission can take the dead plane or the full queue again | [Probes beside the write](route-checks.md): 3 of 200 and 1 of 60, but they broke healthy incasts on slow links. Removed |
 | P3 in all-to-alls between pods: 24 of 60 runs are not `held`, 19 of them also without the fault | Once the local writes have ended, the cores bind, so each receiver is owed its mean rate with no slack. Each of its 16 to 48 remote senders sends one stripe in 35 to 70 us, in no common order, and the judge's window has 12 stripes. A healthy receiver gets 0.75 to 1.25 of its mean in 40 us | Turns of a half, a quarter and an eighth of a stripe behind a limiting bucket: 21, 22 and 22 of 60, and steps 0.6 to 1.2% longer. Not kept |
 | P3 in all-to-alls on oversubscribed leaves: 7 of 40 runs, 4 of them also without the fault | A round of turns takes 36 us, and all NICs reach the peers of their own leaf together. Total goodput swings between 0.45 and 0.9 of the ports within a round, and one receiver's between 0.13 and 0.98 in 10 us | The same turns: 7, 9 and 9 of 40, and steps up to 0.7% longer. The golden-ratio order of ranks, which 1:1 leaves have: 11 of 80 for 13, and steps 0.5% shorter, but not confirmed on other seeds. Neither is kept |
 | With entropy labels, some senders stay on a gray fabric link for 200 to 320 us | A plane has about as many labels as spines. The half that a sender keeps after a loss often includes another label of that link, which loses a packet only every 500 us | Keeping a quarter, an eighth or a sixteenth: the last sender still leaves after 150 to 320 us on four seeds, and up to 400 packets are trimmed, where one was; a trim ends the freeze. Not kept |

@@ -1,12 +1,6 @@
-# Route checks: probes beside a short write (removed)
+# Route checks: probes beside a short write
 
-They took the misses of P4 in 200 mixed incasts from 21 to 3, but are not kept; commit d3343901 has them. Independent tests found three regressions on fabrics that the surveys did not draw:
-
-- Two probes, two replies and a second ACK outweigh a tiny write. A healthy 512-to-1 incast of 8 B on two planes of 10 Gbit/s took 83 us for 23, which breaks P4.
-- A plane with longer links reads as dead (see the end).
-- [Slow receivers](keepalives.md) had more timeouts.
-
-The surveys below were all on 100 Gbit/s links, where 512 senders' headers take a small part of a round trip. A next attempt must check a write only if that holds.
+The [second design](#second-design-the-receiver-matches-the-probes) is in the code. In the first, which commit d3343901 has, the receiver answered every probe and the sender timed the replies.
 
 ## Problem
 
@@ -14,7 +8,7 @@ The surveys below were all on 100 Gbit/s links, where 512 senders' headers take 
 An eighth of the senders put their only packet on the dead plane, and the limit is about three round trips. The loss timers allow for a full queue, so the first retransmission left after 2.0 to 2.3 round trips
 from an idle NIC, and after 5 from a busy one or beside a trimmed sibling. It could then wait in the long writes' queue, or take the dead plane again. The second step was no better: one packet teaches a sender nothing.
 
-## Options
+## First design: options
 
 | Option | Result |
 | --- | --- |
@@ -32,7 +26,7 @@ Misses in the hardest family (up to 40 kB, a dead port, other traffic), on the s
 | A second plane by a hash; a plane that has lost a packet is not preferred; an earlier, expedited deferred row | 3 of 200 |
 | Half a round trip | 3 of 200 |
 
-## What failed
+## First design: what failed
 
 - **The next plane as the second one.** All retransmissions for one dead plane then took one port, and waited 17 us in its second class.
 - **A quarter of a round trip.** With typical hardware, 14% of healthy lone packets were sent twice. With half, about 1% were, but tiny writes beside a busy fabric took 3.02 times their fair share.
@@ -44,7 +38,7 @@ Misses in the hardest family (up to 40 kB, a dead port, other traffic), on the s
 - **Expediting every checked retransmission without trimming.** Pure incasts took 1.07 times as long, at worst 1.6: the second class holds less than the data class, which stayed empty. With half of them, and no preferred plane, 0.995.
   With none, first writes before large ones stay at 4.2 times their fair share.
 
-## Result
+## First design: result
 
 `survey_incast.py FAMILY --first-seed 9001`, seeds that chose nothing. No write failed after the change.
 
@@ -60,10 +54,53 @@ The three misses of `mixed` have 5.76, 3.06 and 3.001. The first is a port that 
 
 A checked write costs two to eight probes, their replies and a second ACK. Healthy 512-to-1 incasts of 64 B and 1 kB take 1 us longer (9 and 14 us), and those of 4 to 120 kB up to 5% over four steps, on one seed each.
 
-## What they left open
+## Why it was removed
 
-A port that fails after the probes have passed. A write that is trimmed first, and whose retransmission meets that failure, needs two round trips and a loss timer: 4.0 to 5.8 times the fair share.
-Entropy labels can also put a lone packet behind a 25 us queue of other traffic on one spine, which its probes pass.
+Independent tests found three regressions on fabrics that the surveys did not draw:
 
-A plane whose round trip is a quarter to a half longer than the others' reads as dead, in every step: 12.5% of a 128 KiB permutation is sent twice if one plane's links are 1 us longer (found by an independent test).
-A first write cannot tell the two apart within three round trips. Later ones could, if the NIC remembered its late replies; that is not built.
+- Two probes, two replies and a second ACK outweigh a tiny write. A healthy 512-to-1 incast of 8 B on two planes of 10 Gbit/s took 83 us for 23, which breaks P4.
+- A plane with 1 us longer links read as dead in every step, and 12.5% of a permutation was sent twice. So were 2.6% of 4 KiB writes on typical hardware.
+- [Slow receivers](keepalives.md) had more timeouts.
+
+## Second design: the receiver matches the probes
+
+A sender sees one sample, with the skew of both directions. The receiver sees one direction, and the probes of all senders. So it reports a plane only if that port is silent for two checks, and remembers a port whose probes were late.
+A healthy check then has no reply, and a permutation no report. A write whose probes are not cheap has no check. The first two regressions are gone.
+
+Misses in `short`, seeds 1 to 100, which chose these rules; 42 without checks:
+
+| Variant | Misses | Elsewhere |
+| --- | ---: | --- |
+| The first design's other rules, and a wait of half a round trip | 5 | Healthy incasts of 4 KiB take up to 1.2 times as long on small fabrics, and 1.3 times with 4,096 senders |
+| Without the second ACK | 7 | No faster. The ACK stays |
+| Without the timers of an idle NIC | 5 | They are deleted |
+| Expediting no loss of a timer | 5, the worst at 10.4 | Removes most of that cost. Now only after an ACK has shown long writes |
+| The same, and no deferred row | 7 | Removes most of the rest. Now only rows of up to an eighth of the MTU |
+| A wait of 3/8 of a round trip | 3 | Kept |
+| All that, and retransmissions on all other planes, expedited only if lone or beside long writes | 4 | Kept. On the probed planes and always expedited, 8 KiB on two planes had a p99 of 97 us, for 69 without checks; now 57 |
+
+Not built: a copy of a header-sized write, which would do nothing for larger ones; and dropping the probe on the data's own plane, which needs work for each data packet at the receiver.
+
+Wrong guess: probes are harmless wherever their wire time is small. With a buffer of eight packets, the p99 of a healthy 8 KiB incast rose from three round trips to four, also with the other rules off.
+Probably they shift each port's trimmed headers, so that the retransmission slots no longer alternate between the planes. Such buffers have early timers anyway, so writes of several packets have no check there.
+
+## Costs
+
+The slowest write of a 512-to-1 incast in us, on one seed:
+
+| Case | Without checks | With |
+| --- | ---: | ---: |
+| Default fabric: 8 B, 1 kB, 4 KiB, 12 kB | 8, 13, 32, 82 | 9, 14, 32, 81 |
+| Two planes: 256 B (no check), 1 kB, 4 KiB | 14, 36, 98 | 14, 40, 102 |
+| 4,096 senders: 256 B, 1 kB, 4 KiB | 48, 111, 249 | 63, 119, 254 |
+| 800 Gbit/s, 3 us links and a buffer of eight packets, 4 KiB (p99) | 50 | 73 |
+| Two planes, one dead, 2 kB (p99; the limit is 280) | 105 | 153 |
+| The receiver degraded to 5 Gbit/s: 16 B, 2 kB | 16, 700 | 176, 726 |
+
+In the last row the probes delay the data beyond the senders' first timers, whose queries then fill the slow links. Without checks that begins at a larger size: 144 B take 151 us. No sender can know that rate before its first write.
+
+## What is left open
+
+- A port that fails after the probes have passed. A write that is trimmed first, and whose retransmission meets that failure, needs two round trips and a loss timer.
+- Beside long writes, the expedited retransmissions of a dense incast can fill the second class.
+- A dead spine or fabric link gets no report while other senders' probes reach that port.

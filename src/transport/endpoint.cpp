@@ -66,6 +66,10 @@ void Endpoint::handle_control_packet(const PacketHeader& header, Member member, 
       receiver_.handle_query(nic_, health_, header, member, now);
       break;
     case PacketKind::kProbe:
+      if (header.probe.test_id == ProbeFields::kRouteCheckId && nic_.profile->is_fabric()) {
+        route_checker_.record_probe(*nic_.profile, header, member.plane, now);
+        break;
+      }
       if (keepalives_.defer_probe(*nic_.profile, {header, member.plane}, now)) {
         break;
       }
@@ -183,6 +187,11 @@ void Endpoint::run_timers(Picoseconds now) {
     receiver_.answer_held_probe(nic_, health_, probe->header,
                                 static_cast<std::uint32_t>(probe->plane), now);
   }
+  if (route_checker_.get_next_deadline() <= now) {
+    // While the keepalives are active, the probes wait in queues of unequal lengths.
+    route_checker_.send_reports(
+        nic_, keepalives_.is_active() ? PlaneMask{0} : health_.get_usable_planes(nic_), now);
+  }
   if (keepalives_.get_next_deadline() <= now) {
     const auto has_incomplete_write = [&](NicId peer) {
       return receiver_.has_incomplete_write(peer);
@@ -293,7 +302,7 @@ double Endpoint::get_window(NicId peer) const { return sender_.get_window(*nic_.
 std::size_t Endpoint::get_memory_size() const {
   return sizeof(*this) + receiver_.get_memory_size() + health_.get_memory_size() +
          sender_.get_memory_size() + nic_.get_memory_size() + leaf_arbiter_.get_memory_size() +
-         keepalives_.get_memory_size();
+         keepalives_.get_memory_size() + route_checker_.get_memory_size();
 }
 
 }  // namespace spray::transport

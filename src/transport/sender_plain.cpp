@@ -47,7 +47,9 @@ bool Sender::can_send_plain_stripe(const NicContext& nic, std::uint32_t connecti
     return false;
   }
   const QueuedWrite& write = writes_[connection.writes.get_current_index()];
-  if (write.is_ordered || (write.parity_row_count == 0 && is_in_tail(profile, connection))) {
+  if (write.is_ordered ||
+      (write.packet_count <= kMaxCheckedPacketCount && !route_checks_.empty()) ||
+      (write.parity_row_count == 0 && is_in_tail(profile, connection))) {
     return false;
   }
   const SendLimit limit = congestion_.get<GrantController>().get_limit(

@@ -28,6 +28,10 @@ void Sender::handle_probe_reply(NicContext& nic, PathHealth& health, const Packe
     }
     plane = request_plane;
   }
+  if (header.probe.test_id == ProbeFields::kRouteCheckId) {
+    handle_route_report(nic, health, header, now);
+    return;
+  }
   if (header.probe.test_id == ProbeFields::kCoreScanId) {
     health.handle_core_reply(profile, header, plane);
     return;
@@ -115,6 +119,9 @@ void Sender::handle_stripe_timeout(NicContext& nic, PathHealth& health, std::uin
   detector_.visit(
       [&](auto& detector) { return detector.finish_stripe_timeout(recovery_, context, result); });
   if (result.lost != 0) {
+    if (RouteCheck* const check = find_route_check(stripe)) {
+      record_checked_timeout(nic, *check, recovery_.get_stripes()[stripe_id], result.lost);
+    }
     paths_.visit([&](auto& policy) {
       return policy.record_loss(nic, {stripe_id, stripe, result.lost, connection.paths.leaf,
                                       result.is_route_loss, scheduler_.get_backlog(index), now});

@@ -166,8 +166,9 @@ class LossRecovery {
   // For a LossDetector. The outstanding members are about to be declared lost, and have `rtt_count`
   // more round trips to turn up.
   void suspect_members(const Context& context, std::uint32_t stripe_id, std::int64_t rtt_count = 2);
-  // Returns the members that were outstanding.
-  MemberMask declare_lost(const Context& context, std::uint32_t stripe_id);
+  // Returns those of `candidates` that were outstanding.
+  MemberMask declare_lost(const Context& context, std::uint32_t stripe_id,
+                          MemberMask candidates = UINT8_MAX);
   // These two tell PathHealth, and the arbiters of the links.
   [[gnu::noinline]] void attribute_losses(const Context& context, const SentStripe& stripe,
                                           MemberMask members, bool may_overflow);

@@ -1,5 +1,4 @@
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <numeric>
@@ -232,10 +231,10 @@ TEST(MixedIncastTest, TrimmedFirstWritesFinishInTimeBeforeLargeOnes) {
   expect_bounded_steps(kFullPacketBeforeLargeWrite, 30'700ns);
 }
 
-TEST(KnownIssueIncastTest, SilentlyDroppedFirstWritesFinishInTimeBeforeLargeOnes) {
+TEST(MixedIncastTest, SilentlyDroppedFirstWritesFinishInTimeBeforeLargeOnes) {
   std::vector<std::string> overrides = kFullPacketBeforeLargeWrite;
   overrides.emplace_back("fabric.trimming=false");
-  EXPECT_NONFATAL_FAILURE(expect_bounded_steps(overrides, 30'700ns), "fair_time");
+  expect_bounded_steps(overrides, 30'700ns);
 }
 
 }  // namespace

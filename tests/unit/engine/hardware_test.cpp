@@ -57,8 +57,11 @@ TEST(HardwareTest, NicLatencyIsDrawnOverItsRange) {
   std::set<Picoseconds> fetch_latencies;
   std::set<Picoseconds> receive_latencies;
   for (int seed = 1; seed <= 100; ++seed) {
-    const Scenario scenario = make_single_write(
-        5, 1000, {"hardware.nic_latency=[600ns,1.4us]", "seed=" + std::to_string(seed)});
+    // Without `tail_parity`, no probe precedes the data packet in the trace.
+    const Scenario scenario =
+        make_single_write(5, 1000,
+                          {"hardware.nic_latency=[600ns,1.4us]", "transport.tail_parity=false",
+                           "seed=" + std::to_string(seed)});
     const std::vector<HopEvent> hops = trace_packets(scenario, 0, 5);
     fetch_latencies.insert(hops.at(0).start_time);
     receive_latencies.insert(run_single_write(scenario).placement_time - hops.at(3).arrival_time);

@@ -1,7 +1,6 @@
-#include "transport/recovery/min_rtt_estimator.hpp"
-
 #include "nic_fixture.hpp"
 #include "transport/congestion_feedback.hpp"
+#include "transport/recovery/min_rtt_estimator.hpp"
 
 namespace spray::transport {
 namespace {
