@@ -16,4 +16,4 @@ A sample of any of the forecast's combinations goes to `replaced-N/` unless both
 
 ## Test
 
-`test_a_resumed_forecast_has_only_samples_of_this_release`, `test_resume_of_a_comparison_replaces_the_samples_of_other_combinations`.
+`test_resume_replaces_a_sample_of_another_release`, `test_resume_of_a_comparison_replaces_the_samples_of_other_combinations`.

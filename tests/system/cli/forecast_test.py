@@ -147,6 +147,20 @@ class ForecastTest(ClusterTestCase):
 
         self.assertEqual(self.read_file("out/forecast.json"), self.read_file("expected/forecast.json"))
 
+    def test_resume_replaces_a_sample_of_another_release(self) -> None:
+        self.run_forecast()
+        expected_forecast = self.read_forecast()
+        summary = self.read_summary("out/run-1")
+        summary["run"]["version"] = "0.3.0"  # Its runs have no record, and no checksums.
+        del summary["run"]["csv_checksums"], summary["run"]["checksums"]
+        self.write_file("out/run-1/summary.json", json.dumps(summary))
+        (self.directory / "out/run-1/.spray-run").unlink()
+
+        self.run_forecast("--resume")
+
+        self.assertEqual(self.read_forecast(), expected_forecast)
+        self.assertEqual(self.read_summary("out/replaced-1/run-1"), summary)
+
     def test_resume_refuses_another_scenario(self) -> None:
         self.run_forecast()
         expected_files = self.read_output_files()

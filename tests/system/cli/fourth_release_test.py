@@ -85,15 +85,6 @@ class FourthReleaseTest(UserFilesTestCase):
             self.assert_refused("another scenario", *arguments, f"--set={change}")
         self.assert_refused("another scenario", *arguments[:2], "--duration=61s", *arguments[3:])
 
-    def test_a_resumed_forecast_has_only_samples_of_this_release(self) -> None:
-        arguments = ("forecast", "stored/forecast.toml", "--duration=60s", "--samples=12")
-        self.copy_fixture("forecast")
-        self.run_spray(*arguments, "--output=expected")
-
-        self.run_spray(*arguments, *RESUME)
-
-        self.assertEqual(self.read_file("out/forecast.json"), self.read_file("expected/forecast.json"))
-
     def test_an_imported_graph_runs(self) -> None:
         self.compute_digest("stored/imported/job.toml")
 
