@@ -4,7 +4,8 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 foreach(name IN ITEMS PathMtuTest PlaneFaultTest ReceiverKillTest ServeAddressTest SlowOutageTest
                       SlowUdpBottleneckTest SlowUdpCollapseTest SlowUdpStarvationTest
                       SlowLibfabricClientTest SlowEndedPeerTest SlowRejectedPortTest
-                      SlowResettingFirewallTest SlowKnownIssueRejectedPortTest DownInterfaceTest)
+                      SlowResettingFirewallTest SlowKnownIssueRejectedPortTest
+                      SlowKnownIssueMissedResetTest DownInterfaceTest)
   add_test(NAME network.${name}
            COMMAND Python3::Interpreter -B -m unittest --verbose namespace_test.${name}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

@@ -58,6 +58,12 @@ class NamespaceTestCase(unittest.TestCase):
     def wait_for_traffic(self, plane: int) -> None:
         self.wait_until(lambda: self.get_received_packet_count(plane) > 200)
 
+    def admit_one_refusal(self, add_rule: Callable[[str], object]) -> None:
+        """A host's endpoints share about one ICMP error a second."""
+        is_port_check = "@th,416,8 8"  # After the ICMP, IP and UDP headers and the envelope.
+        add_rule(f"ip protocol icmp {is_port_check} limit rate 1/day burst 1 packets accept")
+        add_rule("ip protocol icmp drop")
+
     def block_liveness_watch(self) -> None:
         """The client's watch then has no answer, and expires after 3 s."""
         self.client.run_tool("sysctl net.ipv4.tcp_syn_retries=1")
@@ -253,6 +259,26 @@ class SlowKnownIssueRejectedPortTest(RejectedPortTestCase):
             self.client_process.wait(10)
 
 
+class SlowKnownIssueMissedResetTest(NamespaceTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        server_process = self.start_perf_server()
+        self.client_process = self.start_perf_client(
+            "--size=1MiB", "--duration=100s", timeout_ms=900_000
+        )
+        self.wait_until(lambda: self.get_received_packet_count(0) > 2000)
+        self.wait_until(lambda: not self.has_unanswered_connection())
+        self.client.add_filter_rule("drop")
+        server_process.kill()
+        server_process.wait(TIMEOUT)
+        self.admit_one_refusal(self.client.add_filter_rule)
+        self.client.run_tool("nft delete rule ip faults input handle 2")
+
+    @unittest.expectedFailure
+    def test_one_refusal_is_enough_after_a_kill_during_an_outage(self) -> None:
+        self.assertEqual(self.client_process.wait(9), 1)
+
+
 class DownInterfaceTest(NamespaceTestCase):
     def test_another_interface_replaces_one_that_has_lost_its_address(self) -> None:
         self.client.run_tool("ip link set plane3 down")
@@ -269,12 +295,6 @@ class DownInterfaceTest(NamespaceTestCase):
 
 
 class SlowEndedPeerTest(NamespaceTestCase):
-    def admit_one_refusal(self, add_rule: Callable[[str], object]) -> None:
-        """A host's endpoints share about one ICMP error a second."""
-        is_port_check = "@th,416,8 8"  # After the ICMP, IP and UDP headers and the envelope.
-        add_rule(f"ip protocol icmp {is_port_check} limit rate 1/day burst 1 packets accept")
-        add_rule("ip protocol icmp drop")
-
     def test_one_refusal_is_enough_for_a_peer_that_has_acknowledged_nothing(self) -> None:
         self.admit_one_refusal(self.server.add_filter_rule)
         self.client.add_filter_rule("udp length > 1000 counter drop")  # The server's reply.

@@ -419,6 +419,46 @@ TEST(GroupTest, TimeoutNamesTheAbsentRank) {
   });
 }
 
+TEST(GroupTest, RanksThatAskGetTheOriginsOfTheCurrentCollective) {
+  run_ranks(3, [](Group& group, Membership member) {
+    for (const std::uint64_t first_label : {10, 20}) {
+      Job job;
+      job.origin = {first_label + member.rank, std::chrono::steady_clock::now() - 1h};
+      std::vector<std::uint64_t> labels = {job.origin.label};
+      if (member.rank != 1) {
+        job.may_start = [&](std::span<const CallOrigin> origins) {
+          for (const CallOrigin& origin : origins) {
+            labels.push_back(origin.label);
+            EXPECT_LE(origin.time, std::chrono::steady_clock::now() - 1h);
+            EXPECT_GT(origin.time, std::chrono::steady_clock::now() - 2h);
+          }
+          return true;
+        };
+      }
+      EXPECT_EQ(wait_for_job(start_job(group, make_barrier(member), job)), "");
+      if (member.rank != 1) {
+        EXPECT_THAT(labels,
+                    testing::UnorderedElementsAre(first_label, first_label + 1, first_label + 2));
+      }
+    }
+  });
+}
+
+TEST(GroupTest, RejectedOriginsFailEveryRankBeforeAResult) {
+  run_ranks(3, [](Group& group, Membership member) {
+    Job job;
+    if (member.rank == 0) {
+      job.may_start = [](std::span<const CallOrigin>) -> bool {
+        throw messaging::GroupError("test");
+      };
+    }
+    Values values(1000, 1);
+    const Schedule schedule = make_all_reduce(member, view_bytes(values), make_reduction());
+    EXPECT_THAT(wait_for_job(start_job(group, schedule, job)), HasSubstr("has failed"));
+    EXPECT_THAT(values, testing::Each(1));
+  });
+}
+
 TEST(GroupTest, AbortFailsTheWaitingAndQueuedJobsOfEveryRank) {
   run_ranks(4, [](Group& group, Membership member) {
     check_job(group, make_barrier(member));
