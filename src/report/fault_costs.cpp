@@ -1,6 +1,7 @@
 #include "report/fault_costs.hpp"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <tuple>
 
@@ -41,6 +42,30 @@ void add_repair_cost(const metrics::ResultChunk& chunk, FaultCosts& costs) {
   }
 }
 
+// Raises each fault's repair cost to its time on `path` beyond its ideal cost. Those times share
+// the step's time after its ideal end, if their sum exceeds it.
+void add_path_costs(const metrics::ResultChunk& chunk, const metrics::CriticalPath& path,
+                    Picoseconds step_time, FaultCosts& costs) {
+  std::map<std::uint32_t, Picoseconds> wait_times;
+  Picoseconds total_time{0};
+  for (const auto& [duration, index] : path.faults) {
+    const auto fault_index = static_cast<std::uint32_t>(index);
+    if (const Picoseconds ideal_cost = costs.get_value(fault_index).ideal_cost;
+        duration > ideal_cost) {
+      wait_times[fault_index] = duration - ideal_cost;
+      total_time += duration - ideal_cost;
+    }
+  }
+  const Picoseconds excess_time = std::clamp(step_time - chunk.ideal.duration, {}, total_time);
+  for (const auto& [fault_index, wait_time] : wait_times) {
+    if (const Picoseconds cost = metrics::scale_time(wait_time, excess_time, total_time);
+        cost > costs.get_value(fault_index).repair_cost) {
+      costs[fault_index].repair_cost = cost;
+      costs[fault_index].delayed_step_count = 1;
+    }
+  }
+}
+
 }  // namespace
 
 void FaultCost::merge(const FaultCost& other) {
@@ -51,14 +76,15 @@ void FaultCost::merge(const FaultCost& other) {
 }
 
 FaultCosts compute_fault_costs(const Scenario& scenario, const metrics::ResultChunk& chunk,
-                               bool has_failed_write) {
+                               const metrics::CriticalPath& path, Picoseconds step_time) {
   const std::map<std::uint32_t, Picoseconds> ideal_costs = metrics::compute_ideal_costs(chunk);
   FaultCosts costs;
-  if (!has_failed_write) {
+  if (step_time != kNever) {
     for (const auto& [fault_index, cost] : ideal_costs) {
       costs[fault_index] = {.delayed_step_count = 1, .ideal_cost = cost};
     }
     add_repair_cost(chunk, costs);
+    add_path_costs(chunk, path, step_time, costs);
     return costs;
   }
   for (const auto& [fault_index, cost] : ideal_costs) {

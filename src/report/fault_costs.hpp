@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "analysis/metrics/critical_path.hpp"
 #include "analysis/metrics/result_chunk.hpp"
 #include "scenario/scenario.hpp"
 
@@ -22,9 +23,9 @@ struct FaultCost {
 
 using FaultCosts = metrics::KeyedTable<std::uint32_t, FaultCost>;  // By fault index.
 
-// The costs in the step of `chunk`, which has all leaves.
+// The costs in the step of `chunk`, which has all leaves. `step_time` is kNever if a write failed.
 FaultCosts compute_fault_costs(const Scenario& scenario, const metrics::ResultChunk& chunk,
-                               bool has_failed_write);
+                               const metrics::CriticalPath& path, Picoseconds step_time);
 
 // The indices of the `limit` costliest of `fault_count` faults, the costliest first: by failed
 // steps, then by time, then by lost packets.

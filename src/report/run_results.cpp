@@ -16,13 +16,15 @@ std::optional<double> StepResult::get_slowdown() const {
   return static_cast<double>(slowest_time.count()) / static_cast<double>(ideal.duration.count());
 }
 
-void RunResults::add_step(metrics::ResultChunk chunk, const Scenario& scenario) {
+void RunResults::add_step(metrics::ResultChunk chunk, metrics::CriticalPath critical_path,
+                          const Scenario& scenario) {
   const std::size_t block_count = scenario.traffic.size();
   StepResult step{.start_time = chunk.start_time,
                   .ideal = chunk.ideal,
                   .fault_free_ideal = chunk.fault_free_ideal.duration,
                   .block_slowest_times = std::vector(block_count, metrics::kUnset),
                   .block_ideals = std::vector<metrics::BlockIdeal>(block_count),
+                  .critical_path = std::move(critical_path),
                   .graphs = std::move(chunk.graphs)};
   for (const auto& [block, ideal] : chunk.block_ideals) {
     step.block_ideals.at(block) = ideal;
@@ -56,7 +58,7 @@ void RunResults::add_step(metrics::ResultChunk chunk, const Scenario& scenario) 
       step.block_slowest_times.at(block) = kNever;
     }
   }
-  fault_costs.merge(compute_fault_costs(scenario, chunk, step.failed_write_count != 0));
+  fault_costs.merge(compute_fault_costs(scenario, chunk, step.critical_path, step.get_duration()));
   constexpr std::size_t kDetailedStepCount = 4;
   StepDetail detail{chunk.step, chunk.placed_size, chunk.receiver_count, chunk.busiest_receivers,
                     chunk.goodput};

@@ -61,7 +61,8 @@ struct RunResults {
   std::uint64_t write_row_count = 0;
 
   // Takes the merged chunk of all leaves, for the next step.
-  void add_step(metrics::ResultChunk chunk, const Scenario& scenario);
+  void add_step(metrics::ResultChunk chunk, metrics::CriticalPath critical_path,
+                const Scenario& scenario);
 
   // StepResult::get_duration of each step that had a write, in ascending order.
   [[nodiscard]] std::vector<Picoseconds> sort_step_times() const;

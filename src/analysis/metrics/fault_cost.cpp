@@ -8,19 +8,6 @@
 namespace spray::metrics {
 namespace {
 
-// `time` * `numerator` / `denominator`, for a ratio of at most 1. kNever stays, unless the ratio is
-// 0, and a ratio of two kNever is 1.
-Picoseconds scale_time(Picoseconds time, Picoseconds numerator, Picoseconds denominator) {
-  if (numerator == denominator || numerator.count() == 0) {
-    return numerator.count() == 0 ? Picoseconds{0} : time;
-  }
-  if (time == kNever) {
-    return denominator == kNever ? numerator : kNever;
-  }
-  return Picoseconds{static_cast<std::int64_t>(static_cast<__int128_t>(time.count()) *
-                                               numerator.count() / denominator.count())};
-}
-
 // Divides the delay by all `faults` in proportion to what each adds alone, and passes each positive
 // part to `handle_delay`.
 void divide_delay(const FaultList& faults,
@@ -76,6 +63,17 @@ void record_fault_delays(const LeafContext& context, const StepFaults& schedule,
 }
 
 }  // namespace
+
+Picoseconds scale_time(Picoseconds time, Picoseconds numerator, Picoseconds denominator) {
+  if (numerator == denominator || numerator.count() == 0) {
+    return numerator.count() == 0 ? Picoseconds{0} : time;
+  }
+  if (time == kNever) {
+    return denominator == kNever ? numerator : kNever;
+  }
+  return Picoseconds{static_cast<std::int64_t>(static_cast<__int128_t>(time.count()) *
+                                               numerator.count() / denominator.count())};
+}
 
 void ResourceDelay::merge(const ResourceDelay& other) {
   const auto get_key = [](const ResourceDelay& delay) {

@@ -10,6 +10,10 @@
 // evaluated for it, each from its fault-free busy periods.
 namespace spray::metrics {
 
+// `time` * `numerator` / `denominator`, for a ratio of at most 1. kNever stays, unless the ratio is
+// 0, and a ratio of two kNever is 1.
+Picoseconds scale_time(Picoseconds time, Picoseconds numerator, Picoseconds denominator);
+
 // A builder that merges into `delays` what the faults of `schedule` add to each resource. The
 // references must outlive it.
 ResourceLoadBuilder make_fault_delay_recorder(const LeafContext& context,

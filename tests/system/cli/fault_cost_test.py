@@ -22,6 +22,12 @@ FAULTS = [
     'target = "nic-link", kind = "down", nic = 1, plane = 0, at = "5ms", duration = "10ms"',
     'target = "nic-link", kind = "down", nic = 6, plane = 2, at = "5ms", duration = "20ms"',
 ]
+SHORT_ROUNDS = """
+transport = {congestion_control="nscc", path_selection="oblivious"}
+fabric = {hosts=16, nics_per_host=1, nics_per_leaf=4, planes=2}
+traffic = [{pattern="ring", size="16KiB", rounds=100}]
+fault = [{target="fabric-link", plane=0, leaf=0, spine=0, kind="down", silent=true}]
+"""
 
 
 def sum_excess(summary: Any) -> int:
@@ -88,6 +94,18 @@ class FaultCostTest(CliTestCase):
         self.assertGreater(step["slowdown"], 1.5)
         excess_ns = step["slowest_ns"] - step["ideal_ns"]
         self.assertAlmostEqual(summary["faults"][0]["repair_cost_ns"], excess_ns, delta=excess_ns / 4)
+
+    def test_cost_includes_the_repairs_of_earlier_rounds(self) -> None:
+        self.write_file("job.toml", SHORT_ROUNDS)
+        self.compute_digest("job.toml", "--control")
+
+        summary = self.read_summary("last")
+        [step], [fault] = summary["steps"], summary["faults"]
+        excess_ns = step["slowest_ns"] - step["control_slowest_ns"]
+        cost_ns = fault["ideal_cost_ns"] + fault["repair_cost_ns"]
+        self.assertGreater(cost_ns, 0.8 * excess_ns)
+        self.assertLessEqual(cost_ns, step["slowest_ns"] - step["fault_free_ideal_ns"] + 1)
+        self.assertEqual(fault["delayed_steps"], 1)
 
     def test_control_gives_the_growth_of_the_job(self) -> None:
         output = self.run_faults(
