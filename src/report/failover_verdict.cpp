@@ -31,11 +31,13 @@ struct FailureTests {
 
   [[nodiscard]] bool fails_any() const { return fails_recovery() || fails_pace(); }
 
-  // These three exclude an estimated recovery time and a bound on the pace.
+  // These three exclude an estimated recovery time and a lower bound on the pace.
   [[nodiscard]] bool exceeds_recovery_limit() const {
     return recovery.certain_duration > max_recovery_time;
   }
-  [[nodiscard]] bool exceeds_pace_limit() const { return is_pace_exact && fails_pace(); }
+  [[nodiscard]] bool exceeds_pace_limit() const {
+    return is_pace_exact ? fails_pace() : pace.has_certain_miss != 0;
+  }
   [[nodiscard]] bool exceeds_any_limit() const {
     return exceeds_recovery_limit() || exceeds_pace_limit();
   }
@@ -46,7 +48,8 @@ struct FailureTests {
   }
   [[nodiscard]] bool has_worse_pace() const {
     const double control_score = control->pace_score.value_or(1.0);
-    return exceeds_pace_limit() &&
+    // The control of a large step has no pace.
+    return is_pace_exact && fails_pace() &&
            (control_score >= kMinPaceScore || pace.score < kMinPaceScore * control_score);
   }
 

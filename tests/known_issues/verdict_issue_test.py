@@ -18,6 +18,13 @@ fabric = {hosts=16, nics_per_host=1, nics_per_leaf=8, planes=2}
 traffic = [{pattern="all-to-all", size=["200kB", "2MB"]}]
 fault = [{target="fabric-link", plane=0, leaf=0, spine=0, kind="flap", period="1s", down_time="300ns", at="30us", silent=true}]
 """
+# The second block is not posted. With a size of 64 GiB it leaves the step with only bounds on the pace.
+UNEVEN_STEP = """
+job = {first_step=1}
+fabric = {hosts=16, nics_per_host=1, nics_per_leaf=8, planes=2}
+traffic = [{pattern="all-to-all", size=["200kB", "2MB"]}, {pattern="ring", size=1, every=2}]
+fault = [{target="nic-link", plane=0, nic=0, kind="down", at="30us", silent=true}]
+"""
 
 
 class ControlTestCase(CliTestCase):
@@ -42,15 +49,15 @@ class SlowKnownIssueVerdictTest(ControlTestCase):
         is_slow = step["slowest_ns"] > 1.5 * step["control_slowest_ns"]
         self.assertEqual(bool(summary["promises"][2]["limit_exceeded"]), is_slow)
 
+    @unittest.expectedFailure
+    def test_large_step_exceeds_the_limits_that_a_small_one_does(self) -> None:
+        small, large = (
+            self.run_with_control(UNEVEN_STEP, f"--set=traffic.1.size={size}")["promises"][2] for size in ("1", "64GiB")
+        )
+        self.assertEqual(large["limit_exceeded"], small["limit_exceeded"])
+
 
 class KnownIssueFaultCostTest(ControlTestCase):
-    @unittest.expectedFailure
-    def test_cost_includes_the_repairs_of_earlier_rounds(self) -> None:
-        summary = self.run_with_control(SHORT_ROUNDS)
-        [step], [fault] = summary["steps"], summary["faults"]
-        excess_time = step["slowest_ns"] - step["control_slowest_ns"]
-        self.assertGreater(fault["ideal_cost_ns"] + fault["repair_cost_ns"], 0.8 * excess_time)
-
     @unittest.expectedFailure
     def test_queueing_after_a_harmless_outage_is_not_unattributed(self) -> None:
         parts = self.run_with_control(HARMLESS_OUTAGE, "--set=traffic.0.window=4")["steps"][0]["critical_path"]

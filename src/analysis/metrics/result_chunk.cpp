@@ -64,9 +64,11 @@ void Recovery::merge(const Recovery& other) {
 }
 
 void PaceScore::merge(const PaceScore& other) {
+  const std::uint32_t has_any_miss = has_certain_miss | other.has_certain_miss;
   if (std::tie(other.score, other.start_time, other.nic) < std::tie(score, start_time, nic)) {
     *this = other;
   }
+  has_certain_miss = has_any_miss;
 }
 
 void DurationRatio::merge(const DurationRatio& other) {

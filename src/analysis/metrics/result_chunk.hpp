@@ -104,7 +104,9 @@ struct PaceScore {
   std::uint64_t placed_size = 0;
   // 1 if writes that were posted after the failure share the senders of `nic`, and it got the
   // required part of an equal share of them.
-  std::uint64_t has_equal_share = 0;
+  std::uint32_t has_equal_share = 0;
+  // 1 if `score` is a lower bound, and an upper bound in any window is below the required share.
+  std::uint32_t has_certain_miss = 0;
 
   [[nodiscard]] bool is_judged() const { return start_time != kNever; }
   void merge(const PaceScore& other);

@@ -6,9 +6,10 @@
 #include "analysis/metrics/leaf_context.hpp"
 #include "analysis/metrics/result_chunk.hpp"
 
-// A lower bound on the pace score, for a step without complete records. Its drain time counts only
-// the ports into the receivers, so it needs one series of payload bytes for each, and no sender's
-// backlog. A smaller drain time owes more bytes.
+// Bounds on the pace score, for a step without complete records. They need one series of payload
+// bytes for each receiver, and no sender's backlog. A smaller drain time owes more bytes: that of
+// the lower bound counts only the ports into the receivers, and that of the upper bound follows
+// from the step's end and its fault-free ideal time.
 namespace spray::metrics {
 
 // Judges the receivers of one leaf by their own drain time, and adds that and the passing scores to

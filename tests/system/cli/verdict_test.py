@@ -54,6 +54,15 @@ size = "256KiB"
 """
 SINGLE_PATH = ("--set=transport.path_selection=single-path", "--set=transport.timeout=5ms")
 
+# The second block is not posted, but its size leaves the step with only bounds on the pace.
+LARGE_STEP = """
+transport = {congestion_control="nscc", path_selection="oblivious"}
+job = {first_step=1}
+fabric = {hosts=16, nics_per_host=1, nics_per_leaf=8, planes=2}
+traffic = [{pattern="ring", size="12MB"}, {pattern="ring", size="64GiB", every=2}]
+fault = [{target="nic-link", plane=0, nic=0, kind="down", silent=true}]
+"""
+
 
 class VerdictTestCase(CliTestCase):
     def judge_promise(
@@ -346,6 +355,17 @@ class ExceededLimitTest(VerdictTestCase):
         [promise] = [entry for entry in self.read_summary("last")["promises"] if entry["name"] == name]
         self.assertEqual((promise["limit_exceeded"], promise["verdict"]), (expected, expected_verdict))
         self.assertEqual(promise["evidence"].startswith("Limit exceeded: "), expected is True)
+
+    def test_large_step_reports_a_low_pace_that_no_bottleneck_explains(self) -> None:
+        _, evidence = self.judge_promise("P3", LARGE_STEP, "--control")
+        self.assert_exceeded("P3", True, "inconclusive")
+        self.assertRegex(evidence, r"^Limit exceeded: a pace below 85% after fault 0\.")
+        self.assertIsNone(self.read_summary("last")["faults"][0]["pace"])
+
+    def test_large_step_behind_slow_uplinks_exceeds_no_limit(self) -> None:
+        options = ("transport={}", "fabric.spines=2", "traffic.0.pattern=all-to-all", "traffic.0.size=1MB")
+        self.judge_promise("P3", LARGE_STEP, *(f"--set={option}" for option in options))
+        self.assert_exceeded("P3", None, "inconclusive")
 
     def test_failover_miss_is_reported_without_a_control(self) -> None:
         _, evidence = self.judge_promise("P3", OBLIVIOUS_FAILOVER)

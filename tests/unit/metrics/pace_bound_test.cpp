@@ -30,7 +30,8 @@ ReceiverRecord make_record(NicId nic, std::uint64_t size, const ReceiverProfile&
 }
 
 // Plane 0 fails at 100 us.
-PaceScore bound_pace(const ReceiverProfile& profile, std::vector<std::string> overrides = {}) {
+PaceScore bound_pace(const ReceiverProfile& profile, std::vector<std::string> overrides = {},
+                     Picoseconds fault_free_time = 1s) {
   overrides.insert(overrides.begin(), "fault.0={target='plane', plane=0, kind='down', at='100us'}");
   const test::MeasuredScenario model(test::kSmallRing, overrides);
   LeafContext context{&model.scenario, &model.topology, &model.plan, 0};
@@ -47,6 +48,7 @@ PaceScore bound_pace(const ReceiverProfile& profile, std::vector<std::string> ov
     step_chunk.merge(std::move(chunk));
     std::ranges::move(records, std::back_inserter(failed_records));
   }
+  step_chunk.fault_free_ideal.duration = fault_free_time;
   bound_step_pace(context, failed_records, step_chunk);
   return step_chunk.totals.faults.get_value(0).pace;
 }
@@ -76,6 +78,27 @@ TEST(PaceBoundTest, OwesLessWhileAnotherLeafHasALongerBacklog) {
     return time_us < 300 ? 7.0 : 5.0;
   });
   EXPECT_GT(score.score, 0.99);
+}
+
+TEST(PaceBoundTest, IsCertainOfADipThatNoBacklogExplains) {
+  const auto dip = [](NicId nic, int time_us) {
+    return nic == 2 && time_us >= 400 && time_us < 430 ? 3.5 : 7.0;
+  };
+  EXPECT_EQ(bound_pace(dip).has_certain_miss, 1U);
+  // Packets that left their sender long ago could still be on their way.
+  EXPECT_EQ(bound_pace(dip, {"fabric.port_buffer=4MiB"}).has_certain_miss, 0U);
+  EXPECT_EQ(bound_pace(dip, {"fault.1={target='spine', plane=1, spine=0, kind='delay', "
+                             "extra_delay='1ms', at='50us'}"})
+                .has_certain_miss,
+            0U);
+}
+
+TEST(PaceBoundTest, IsCertainOfALastingLowRateOnlyIfNoOtherResourceIsTheBottleneck) {
+  const auto half_rate = [](NicId /*nic*/, int /*time_us*/) { return 3.5; };
+  const PaceScore score = bound_pace(half_rate, {}, 2ms);
+  EXPECT_NEAR(score.score, 0.5, 0.02);
+  EXPECT_EQ(score.has_certain_miss, 0U);
+  EXPECT_EQ(bound_pace(half_rate, {}, 700us).has_certain_miss, 1U);
 }
 
 TEST(PaceBoundTest, TerminatesBesideAnEndlessFlapAndAFailedWrite) {
