@@ -19,7 +19,7 @@ One run each at c5e3d2dc, which had the first design of the [route checks](route
 | meridian.toml on typical hardware | 6,342.9 | 1.011 | held | 126 | 26 of 26, and one healthy link confirmed |
 | campus.toml | 6,325.9 | 1.008 | held | 310 | 83 of 83, and 13 healthy candidates |
 
-The healthy link has the leaf and spine of a slow link, in the next plane, and is charged with 10 lost packets of 36,640. It was not traced.
+The healthy link has the leaf and spine of a slow link, in the next plane, and is charged with 10 lost packets of 36,640. It has [since been traced and fixed](bugs/suspects-false-losses-beside-trims.md).
 On typical hardware the slow links read `down` or `lossy`, and on the campus the dead core reads `lossy`.
 
 The wall times are far below the 171 s and 484 s of earlier clusters. The machines' hosts differ from day to day and no earlier build ran beside this one, so they show no gain.

@@ -69,4 +69,7 @@ Two earlier models were wrong: with shorter all-to-all writes the ring overloads
 The 2,000 new seeds have 10 healthy confirmed rows in 7 runs: four planes for stopped hosts, two spines for all their pod's dead links, and four components beside another fault in sampled runs.
 
 At full size, campus.toml confirms its 83 faults and nothing else. The main job on typical hardware confirms its 26 and one healthy link, which has the leaf and spine of a slow link in another plane.
-My guess, untested: the slow link's stripes make senders report their other members as lost, and only a component that spans the planes is excused for that.
+That is [fixed](bugs/suspects-false-losses-beside-trims.md).
+
+A spine with dead links to all leaves of its pod cannot be fixed. In the scenario of `KnownIssueConfirmedSuspectsTest`, the evidence is the same byte for byte if the spine is down instead.
+A rule that spares the spine would make every dead spine of such a fabric a candidate.

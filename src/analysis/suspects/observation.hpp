@@ -53,6 +53,7 @@ struct Event {
   // Until a port's last event, or until a logged packet has surely passed its last switch.
   Picoseconds duration{0};
   std::uint32_t core_code = 0;  // See RouteLabelFormat.
+  float period = 1.0F;          // One in this many sampled reports like it became an event.
 };
 
 // A stripe in the joined logs.

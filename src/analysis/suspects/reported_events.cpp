@@ -142,7 +142,8 @@ class EventLister {
                           .count = static_cast<float>(report.count * report.period),
                           .excess_delay_ns = static_cast<float>(route.excess_delay_ns) /
                                              static_cast<float>(route.count),
-                          .core_code = route.core_code});
+                          .core_code = route.core_code,
+                          .period = static_cast<float>(report.period)});
       }
     }
   }

@@ -23,8 +23,11 @@ constexpr int kBurstRoundTripCount = 3;
 constexpr double kMaxDoubtfulLoad = 0.75;
 constexpr double kMaxRefutingLoad = 0.35;
 constexpr double kMinExcessLoad = 1.05;
+// Of the packets of a healthy component whose routes trim. At most 0.2% were measured.
+constexpr double kMaxFalseLossRate = 0.005;
 constexpr double kMinSlowLinkProbability = 0.04;
-constexpr std::size_t kMinSlowLinkEventCount = 256;
+constexpr double kMinSlowLinkReportCount = 256.0;
+constexpr std::size_t kMinSlowLinkEventCount = 16;
 constexpr std::size_t kMinRefutingEventCount = 8;
 constexpr std::size_t kMaxLossesPerLateEvent = 16;
 constexpr double kMinQueueDelayRatio = 1.4;  // Of the 90th percentile to the 10th.
@@ -93,6 +96,21 @@ bool has_one_destination(const ObservationTable& table, const Hypothesis& hypoth
   });
 }
 
+// Bursts make only a few packets late in one plane alone. A run with many reports keeps only some
+// of them as events, which lowers the hypothesis's probability by their period.
+bool has_many_late_packets(const ObservationTable& table, const Hypothesis& hypothesis) {
+  double report_count = 0.0;
+  for (const EventId id : hypothesis.events) {
+    report_count += table.get_events()[id].period;
+  }
+  const double mean_period = report_count / static_cast<double>(hypothesis.events.size());
+  return hypothesis.population.signal == Signal::kReportedLate &&
+         hypothesis.events.size() >= kMinSlowLinkEventCount &&
+         report_count >= kMinSlowLinkReportCount &&
+         hypothesis.probability * mean_period >= kMinSlowLinkProbability &&
+         !has_one_destination(table, hypothesis);
+}
+
 // Whether reported losses are real, and no queue lost them. A late packet or a lost ACK makes a
 // sender report a loss too, and then causes a duplicate on any route of its connection.
 bool has_unexplained_losses(const Scenario& scenario, const ObservationTable& table,
@@ -105,12 +123,16 @@ bool has_unexplained_losses(const Scenario& scenario, const ObservationTable& ta
   }
   const double false_count =
       table.count_duplicates(is_switch_set ? components.get_id(ComponentIndex::kFabricSite) : id);
-  // Trimming causes a few false reports, but in one plane alone only if that has an excess load.
-  const bool can_queue_alone =
-      !has_counterparts(scenario, components, id) ||
+  const double loss_count = sum_counts(table, hypothesis.events);
+  const double loss_rate =
+      hypothesis.probability * loss_count / static_cast<double>(hypothesis.events.size());
+  // Trimming causes false reports. A few can all be in one plane, as beside a slow link of another,
+  // or if steps repeat a collision. Many are only if that plane has an excess load.
+  const bool can_be_false =
+      loss_rate < kMaxFalseLossRate || !has_counterparts(scenario, components, id) ||
       compute_relative_load(table, id, table.get_events()[hypothesis.events.front()].plane,
                             scenario.fabric.plane_count) >= kMinExcessLoad;
-  const Congestion min_congestion = can_queue_alone ? Congestion::kTrimming : Congestion::kOverflow;
+  const Congestion min_congestion = can_be_false ? Congestion::kTrimming : Congestion::kOverflow;
   double doubtful_count = 0.0;
   for (const EventId event_id : hypothesis.events) {
     const Event& event = table.get_events()[event_id];
@@ -118,7 +140,7 @@ bool has_unexplained_losses(const Scenario& scenario, const ObservationTable& ta
       doubtful_count += event.count;
     }
   }
-  return 2 * std::max(false_count, doubtful_count) < sum_counts(table, hypothesis.events);
+  return 2 * std::max(false_count, doubtful_count) < loss_count;
 }
 
 // Whether queues that their bounds missed can have caused the logged events. They drop data or its
@@ -391,11 +413,8 @@ Cause classify_cause(const Scenario& scenario, const ObservationTable& table,
       hypothesis.events.size() >= kMinRefutingEventCount) {
     return Cause::kFault;
   }
-  // A slow link can still carry its load. Bursts make only a few packets late in one plane alone.
-  const bool is_often_late = signal == Signal::kReportedLate && load < kMinExcessLoad &&
-                             hypothesis.probability >= kMinSlowLinkProbability &&
-                             hypothesis.events.size() >= kMinSlowLinkEventCount &&
-                             !has_one_destination(table, hypothesis);
+  // A slow link can still carry its load.
+  const bool is_often_late = load < kMinExcessLoad && has_many_late_packets(table, hypothesis);
   return load <= kMaxDoubtfulLoad || is_often_late ? Cause::kUndecided : Cause::kCongestion;
 }
 

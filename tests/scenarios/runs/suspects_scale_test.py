@@ -11,7 +11,7 @@ class SuspectsScaleTestCase(CliTestCase):
         """Returns the faulty, the listed and the confirmed components."""
         self.write_file("job.toml", text)
         self.compute_digest("job.toml", "--set=output.writes=false")
-        faults = tomllib.loads(self.read_file("last/scenario.toml"))["fault"]
+        faults = tomllib.loads(self.read_file("last/scenario.toml")).get("fault", [])
         rows = self.read_rows("last/suspects.csv")
         return (
             {format_component(fault) for fault in faults},
@@ -101,6 +101,16 @@ class SuspectsScaleTest(SuspectsScaleTestCase):
             fault = [{target="fabric-link", kind="down", count=120, silent=true}]""")
         self.assertLessEqual(confirmed, faulty)
         self.assertGreaterEqual(len(listed & faulty), 0.95 * len(faulty))
+
+    def test_congestion_that_the_last_merge_leaves_makes_no_candidate(self) -> None:
+        _, listed, _ = self.run_scenario("""
+            seed = 84000530
+            fabric = {hosts=32, nics_per_host=1, nics_per_leaf=16, planes=4, link_rate="400Gbps", link_delay="50ns", port_buffer="16KiB", trimming=false, ecn=[0.2, 0.8], control_buffer="128KiB"}
+            hardware = {preset="typical", nic_latency=["0ns", "2us"]}
+            transport = {mtu=1024}
+            traffic = [{pattern="all-to-all", size=1714285, skew=0.5, group_size=8, placement="random"},
+                       {pattern="ring", size=2000000, rounds=6, placement="random"}]""")
+        self.assertEqual(listed, set())
 
     def test_slow_links_that_carry_their_load_on_typical_hardware_are_listed(self) -> None:
         faulty, listed, confirmed = self.run_scenario("""
