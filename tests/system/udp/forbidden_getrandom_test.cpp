@@ -5,7 +5,6 @@
 #include <linux/seccomp.h>
 #include <spray/spray.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -18,10 +17,10 @@ namespace spray {
 namespace {
 
 // It applies to this thread and to those that it starts.
-void forbid_getrandom() {
+void forbid_system_call(std::uint32_t number) {
   std::array<sock_filter, 4> instructions{{
       {BPF_LD | BPF_W | BPF_ABS, 0, 0, offsetof(seccomp_data, nr)},
-      {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, SYS_getrandom},
+      {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, number},
       {BPF_RET | BPF_K, 0, 0, SECCOMP_RET_ERRNO | EPERM},
       {BPF_RET | BPF_K, 0, 0, SECCOMP_RET_ALLOW},
   }};
@@ -49,7 +48,7 @@ class ForbiddenGetrandomTest : public testing::Test {
 TEST_F(ForbiddenGetrandomTest, AnotherEndpointOpens) {
   check_in_new_process([] {
     SPRAY_CHECK(can_open_endpoint());
-    forbid_getrandom();
+    forbid_system_call(SYS_getrandom);
     return can_open_endpoint();
   });
 }
@@ -57,19 +56,16 @@ TEST_F(ForbiddenGetrandomTest, AnotherEndpointOpens) {
 TEST_F(ForbiddenGetrandomTest, GreetingsStillDiffer) {
   check_in_new_process([] {
     const cluster::Credentials credentials = cluster::make_library_credentials("secret");
-    forbid_getrandom();
+    forbid_system_call(SYS_getrandom);
     return cluster::make_greeting(credentials).nonce != cluster::make_greeting(credentials).nonce;
   });
 }
 
-TEST_F(ForbiddenGetrandomTest, DrawWithoutAFileDescriptorIsAnError) {
+TEST_F(ForbiddenGetrandomTest, DrawWithoutTheDeviceIsAnError) {
   check_in_new_process([] {
     backend::draw_secret<int>();
-    forbid_getrandom();
-    rlimit limit{};
-    SPRAY_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-    const rlimit no_descriptors{0, limit.rlim_max};
-    SPRAY_CHECK(setrlimit(RLIMIT_NOFILE, &no_descriptors) == 0);
+    forbid_system_call(SYS_getrandom);
+    forbid_system_call(SYS_openat);
     try {
       backend::draw_secret<int>();
     } catch (const RunError&) {
