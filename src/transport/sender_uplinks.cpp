@@ -43,8 +43,10 @@ Route Sender::select_paced_route(NicContext& nic, const PathHealth& health,
     // A last retransmission after a fault must be able to avoid the suspect planes.
     ready.planes = uses_turn || lost_stripe->has_congestion ? free_planes : ready_planes;
     Route route = select_route(nic, health, connection_index, lost_stripe, uses_turn, ready, now);
+    // Only the balancer's skips repeat the search, since only their number is bounded.
+    const bool has_route = route.planes != 0;
 
-    if (route.planes != 0 && uses_turn && skipped_count < kMaxSkippedStripeCount &&
+    if (has_route && uses_turn && skipped_count < kMaxSkippedStripeCount &&
         !connection.paths.has_verified_route) {
       const PlaneMask skipped_planes = uplink_balancer_.take_skipped_planes(
           profile, connection.paths.leaf, route.label, route.planes,
@@ -53,7 +55,7 @@ Route Sender::select_paced_route(NicContext& nic, const PathHealth& health,
       route.skipped_planes |= skipped_planes;
     }
     uplink_balancer_.use_slots(route.idle_planes | route.skipped_planes);
-    if (route.planes != 0 || route.skipped_planes == 0) {
+    if (route.planes != 0 || !has_route) {
       return route;
     }
     writes_[connection.writes.get_current_index()].spines.advance(profile.label_count);

@@ -191,3 +191,15 @@ trimming = false
         self.compute_digest("job.toml")
         first, _, last = self.read_summary("last")["steps"]
         self.assertLess(last["slowest_ns"], 1.1 * first["slowest_ns"])
+
+
+class OversubscribedPodTest(PodTestCase):
+    def test_a_run_ends_beside_dead_uplinks_and_core_links(self) -> None:
+        traffic = '[[traffic]]\npattern = "all-to-all"\nsize = "256KiB"\n'
+        faults = make_fault("fabric-link", count=6) + make_fault("core-link", count=6)
+        fabric = ("hosts=12", "nics_per_host=2", "planes=3", "spines=2", "pods=3", "cores=2")
+        assignments = [f"fabric.{item}" for item in (*fabric, "uplink_rate=100Gbps")]
+        for seed in 1, 4, 5:
+            with self.subTest(seed=seed):
+                summary = self.run_job(traffic + faults, *assignments, f"seed={seed}")
+                self.assertEqual(summary["status"], "finished")
