@@ -5,5 +5,6 @@
 - **Cause.** The senders' probes fill the control queue. The log had one in 512 of them, and the bound assumed that a queue without logged packets holds less than one full packet.
   Reported losses at that one port then also counted as an outage of its leaf.
 - **Fix.** On a route with marks, a control packet can wait for a queue that the sample would miss, and be dropped by it. Losses to one destination are no outage of a switch.
+  A trimmed header's queue also holds low-priority probes, so the sparser of the two logs decides whether a full one can be missed. With route checks, the control log had one packet in 1,024 and the data log one in 8.
 - **Test.** `SlowSparseLogTest.ProbesOfAnIncastMakeNoSuspect`.
 - **Cost.** On such a route, a delay of a control packet below that wait is no evidence.

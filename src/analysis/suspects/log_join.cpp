@@ -306,6 +306,19 @@ class PacketClassifier {
     }
   }
 
+  // Whether a full queue of headers or control packets can be absent from the logs. Trimmed headers
+  // share theirs with low-priority control packets, which are in the other log.
+  [[nodiscard]] bool can_miss_full_queue(PacketClass packet_class) const {
+    double period = std::max(periods_.data, periods_.control);
+    if (packet_class == PacketClass::kControl) {
+      period = periods_.control;
+    } else if (packet_class == PacketClass::kData && !scenario_.fabric.trimming) {
+      period = periods_.data;
+    }
+    return period > 1 &&
+           kMinLoggedHeaderCount * kHeaderSize * period > scenario_.fabric.control_buffer_size;
+  }
+
   void classify_packet(std::uint32_t index, std::uint32_t plane, const PacketPassage& packet) {
     const Departure& stripe = departures_[index];
     const Arrival& arrival = arrivals_[index];
@@ -337,15 +350,10 @@ class PacketClassifier {
     if (arrival.time == kNever) {
       const Picoseconds deadline = passage_time + scenario_.hardware.get_max_hop_delay() +
                                    scenario_.fabric.get_unloaded_round_trip();
-      // A full queue of headers or control packets can be absent from a sparse log.
-      const double period =
-          packet.packet_class == PacketClass::kControl ? periods_.control : periods_.data;
-      const bool is_sparse = period > 1 && kMinLoggedHeaderCount * kHeaderSize * period >
-                                               scenario_.fabric.control_buffer_size;
       const bool has_full_queue =
           congestion == Congestion::kOverflow &&
           (packet.packet_class != PacketClass::kControl || scenario_.fabric.trimming);
-      if (packet.may_overflow || (is_sparse && has_full_queue)) {
+      if (packet.may_overflow || (has_full_queue && can_miss_full_queue(packet.packet_class))) {
         ++log_.excused_counts[Signal::kLost];
       } else if (deadline + scenario_.fabric.get_unloaded_round_trip() < end_time_) {
         add_event(Signal::kLost, deadline);
