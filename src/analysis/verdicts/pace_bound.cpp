@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <limits>
 #include <utility>
 
@@ -302,9 +303,12 @@ void bound_step_pace(const LeafContext& context, std::span<const ReceiverRecord>
   // The drain time returns to 0 with the step's last placement.
   PaceBound bound(context, chunk, times.changes.back().slot * kSlotDuration);
   const DrainTimes max_times = bound.compute_max_drain_times(chunk.fault_free_ideal.duration);
+  const bool has_upper_bound = std::ranges::any_of(
+      max_times.changes,
+      [](const DrainTimes::Change& change) { return std::isfinite(change.value); });
   for (const ReceiverRecord& record : records) {
     std::vector<PaceScore> scores = bound.compute_scores(record, times, Side::kLower);
-    if (has_low_score(scores)) {
+    if (has_upper_bound && has_low_score(scores)) {
       const std::vector<PaceScore> max_scores =
           bound.compute_scores(record, max_times, Side::kUpper);
       for (std::size_t index = 0; index < scores.size(); ++index) {
