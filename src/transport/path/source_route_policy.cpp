@@ -1,5 +1,7 @@
 #include "transport/path/source_route_policy.hpp"
 
+#include <utility>
+
 #include "transport/scheduling/latin_square.hpp"
 
 namespace spray::transport {
@@ -70,6 +72,19 @@ bool has_idle_slot(const NicContext& nic, PlaneMask planes, Picoseconds now) {
   return nic.ports.find_earliest_idle_time(planes) + nic.profile->packet_time <= now;
 }
 
+// Whether a detour needs no admission, after `idle_count` attempts in which no port had a route. A
+// retransmission that avoids a plane may never advance a paced NIC's rotation to a usable slot.
+// Ports that become ready in turn each advance it, and can each meet a retired spine every time.
+bool is_detour_free(const Profile& profile, const RouteRequest& request, bool is_loss_small,
+                    std::uint32_t idle_count) {
+  if (request.lost_spine != kNoIndex) {
+    return true;
+  }
+  return profile.paces_uplinks
+             ? !request.is_congested || idle_count >= profile.label_count * profile.port_count
+             : is_loss_small && profile.port_count > 1;
+}
+
 // Whether a busy port outside `request` has a route to the peer that is not retired. A ready one
 // was left out by choice, and a paced connection that waited for it would leave it out forever.
 bool has_busy_route(const NicContext& nic, const PathHealth& health, const PeerPaths& paths,
@@ -122,6 +137,7 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
                                       SendConnection& connection, const RouteRequest& request) {
   const Profile& profile = *nic.profile;
   const PeerPaths& paths = connection.paths;
+  const std::uint32_t idle_count = std::exchange(idle_count_, 0);
   const auto [ready_planes, start_time] = count_bits(request.ready.planes) > kMaxStripeSize
                                               ? select_stripe_ports(nic, connection, request)
                                               : request.ready;
@@ -170,17 +186,15 @@ Route SourceRoutePolicy::select_route(NicContext& nic, const PathHealth& health,
     return {ready_planes ^ retired_planes, scheduled_spine, idle_planes,
             retired_planes ^ idle_planes};
   }
-  // A retransmission that avoids a plane may never advance a paced NIC's rotation to a usable slot.
-  const bool is_free =
-      request.lost_spine != kNoIndex ||
-      (profile.paces_uplinks ? !request.is_congested : is_loss_small && profile.port_count > 1);
-  const Route detour = select_detour(nic, health, paths, ready_planes, is_free);
+  Route route = select_detour(nic, health, paths, ready_planes,
+                              is_detour_free(profile, request, is_loss_small, idle_count));
   // Idling is safe only if a later slot, or a busy port, has a usable spine.
-  if (detour.label != kNoIndex) {
-    return detour;
+  if (route.label == kNoIndex) {
+    route = has_busy_route(nic, health, paths, request) ? Route{0, scheduled_spine, ready_planes}
+                                                        : Route{ready_planes, nic.draw_label()};
   }
-  return has_busy_route(nic, health, paths, request) ? Route{0, scheduled_spine, ready_planes}
-                                                     : Route{ready_planes, nic.draw_label()};
+  idle_count_ = route.planes == 0 ? idle_count + 1 : 0;
+  return route;
 }
 
 std::uint32_t SourceRoutePolicy::find_shared_spine(const NicContext& nic, Picoseconds start_time,

@@ -67,7 +67,7 @@ class SourceRoutePolicy : public PathPolicyBase {
 
   template <typename Archive>
   void visit_state(Archive& archive) {
-    archive(has_latin_square_, detour_limiter_, spine_weights_);
+    archive(has_latin_square_, idle_count_, detour_limiter_, spine_weights_);
   }
 
  private:
@@ -81,6 +81,7 @@ class SourceRoutePolicy : public PathPolicyBase {
   }
 
   bool has_latin_square_ = false;  // Some write since the NIC was idle has one.
+  std::uint32_t idle_count_ = 0;   // The latest calls of select_route that gave no port a route.
   DetourLimiter detour_limiter_;
   SpineWeights spine_weights_;
 };
