@@ -26,14 +26,14 @@ Two starts have different voters, and share only the workers. So they now agree 
 
 A tentative start also supersedes nothing, which would hide the other from a successor.
 
-An independent test of this fix lost the fault again: a tentative start computed its last step on one worker and sealed its record, and a sealed run ignores the other starts. It now seals only once it is established.
-If the other start has ended by then, and its workers are started again, the first still finishes without the fault. That is also what the next job of the same name must do, and no record tells the two apart.
+An independent test of this fix lost the fault again: a tentative start computed its last step on one worker and sealed its record, and a sealed run ignores the other starts. It now seals only once it is established. The same test had `spray inject` refused during the two rounds, when the first remote worker joined a run of local ones; the request now waits for them.
+If the other start has ended by then, and its workers are started again, the first still finishes without the fault. That is also what the next job of the same name must do, and no record tells the two apart. A standby that never had a worker does the same, as `KnownIssueStandbyTest` shows.
 
 **Cost.** A first start with `--resume` waits for two more synced writes on most workers, or one `--worker-timeout` if a disk hangs. If half of the workers or their disks are lost before that, it takes no fault and does not finish until they return.
 
 ## Tests
 
-`SlowDirectoryHistoryTest.test_a_start_that_has_computed_every_step_yields_to_another_start`, `RecordConsensusTest.AStartDecidesNothingUntilMostWorkersHaveStoredIt`, `VoterTest.ALaterRecordKeepsTheAcceptedEpoch` and `RecordSurveyTest.OfTwoStartsTheEstablishedOrLastAcceptedOneContinues`.
+`SlowTwoStartsTest.test_a_start_that_has_computed_every_step_yields_to_another_start`, `RecordConsensusTest.AStartDecidesNothingUntilMostWorkersHaveStoredIt`, `VoterTest.ALaterRecordKeepsTheAcceptedEpoch` and `RecordSurveyTest.OfTwoStartsTheEstablishedOrLastAcceptedOneContinues`.
 A variant of the script, which cuts the links right after the workers' first votes, lost the fault in 7 of 12 runs before and in 0 of 20 after.
 
 `tests/model/first_start.pml` has no violation in 40 million states with four elections, and each of its four planted defects has one.

@@ -13,9 +13,10 @@ The second job's first coordinator had seen the end, and ignored the stale recor
 ## Fix
 
 A run that sees both the end of another run and an unfinished record of it lists that run as superseded, and as one whose faults it does not take.
+An independent test of that showed the same for a run that the ended one had discarded, which is now listed too.
 
 Listing every ended run would also cover a stale worker that first joins after the end's loss. It was rejected: the records of N jobs would grow with N squared, and every supervised run would leave an end record. That worker cannot be told from the late holder of a lost run.
 
 ## Test
 
-`SlowEarlierRunTest.test_the_next_run_gets_no_fault_after_the_loss_of_the_end`.
+`SlowEarlierRunTest.test_the_next_run_gets_no_fault_after_the_loss_of_the_end`, and `..._of_a_discard`.

@@ -175,13 +175,16 @@ bool RecordConsensus::awaits_establishment() const {
 }
 
 // The first voters can be a minority of the workers, so two starts agree on the workers instead.
-// Returns true once most of them have stored the record in this epoch, and then that fact.
+bool RecordConsensus::can_advance_establishment() const {
+  const auto has_record = [this](const Vote& vote) { return has_stored(vote, voters_revision_); };
+  const VoterIds worker_ids = publisher_.list_voter_ids(
+      key_, [&](const RecordVoter& voter) { return has_record(voter.vote); });
+  return is_worker_majority(worker_ids.size()) && has_quorum(*record_, has_record);
+}
+
+// Returns true once most workers have stored the record in this epoch, and then that fact.
 bool RecordConsensus::advance_establishment() {
-  const auto has_record = [this](const auto& entry) {
-    return entry.second.vote.key == key_ && has_stored(entry.second.vote, voters_revision_);
-  };
-  if (!is_worker_majority(
-          static_cast<std::size_t>(std::ranges::count_if(publisher_.get_voters(), has_record)))) {
+  if (!can_advance_establishment()) {
     return false;
   }
   const std::uint64_t epoch = record_->version.fencing_epoch;
@@ -386,6 +389,9 @@ bool RecordConsensus::has_connected_quorum() const {
 }
 
 bool RecordConsensus::awaits_voter_ids() const {
+  if (awaits_establishment() && (publisher_.awaits_votes() || can_advance_establishment())) {
+    return true;
+  }
   return !has_connected_quorum() &&
          (std::ranges::any_of(publisher_.get_voters(), [&](const auto& entry) {
            return entry.second.vote.key != key_ && !publisher_.is_overdue(entry.second);

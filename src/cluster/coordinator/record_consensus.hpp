@@ -67,7 +67,7 @@ class RecordConsensus {
   [[nodiscard]] bool awaits_establishment() const;
   // Whether the connected workers could commit a revision.
   [[nodiscard]] bool has_connected_quorum() const;
-  // Whether a worker that has just joined could still complete that quorum.
+  // Whether the answers of the connected workers could still complete that quorum.
   [[nodiscard]] bool awaits_voter_ids() const;
   // Whether every later coordinator will know `revision`.
   [[nodiscard]] bool is_committed(std::uint64_t revision) const;
@@ -95,6 +95,7 @@ class RecordConsensus {
   [[nodiscard]] bool has_lost_all_voters(const ReplicatedRecord& record) const;
   [[nodiscard]] bool can_start_without_voters(const ReplicatedRecord* record) const;
   [[nodiscard]] std::vector<std::uint64_t> choose_voters() const;
+  [[nodiscard]] bool can_advance_establishment() const;
   bool advance_establishment();
   void request_votes(std::uint64_t fencing_epoch);
   void win_election(bool keeps_voters);

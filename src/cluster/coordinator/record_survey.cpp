@@ -152,21 +152,23 @@ std::vector<RecordKey> RecordSurvey::list_superseding_keys(const RecordKey& key)
 
 // A run that has continued after its successor's last start is current again. A run at another
 // address that only borrowed its workers has not discarded it.
+bool RecordSurvey::Run::is_superseded_by(const Run& other_run) const {
+  const ReplicatedRecord& record = get_newest();
+  const ReplicatedRecord& other = other_run.get_newest();
+  const bool is_borrower =
+      !other_run.has_own_address &&
+      (!waiting_worker_ids.empty() || 2 * other_run.holder_ids.size() <= holder_ids.size());
+  return other_run.is_match() && !other.is_tentative() &&
+         other.version.fencing_epoch > record.version.fencing_epoch && !is_borrower &&
+         std::ranges::count(record.concurrent_keys, other.key) == 0 &&
+         (std::ranges::count(other.superseded_keys, record.key) != 0 ||
+          (record.start_epoch == 0 &&
+           std::ranges::count(other.superseded_keys, kAnyLegacyKey) != 0));
+}
+
 bool RecordSurvey::is_superseded(const Run& run) const {
-  const ReplicatedRecord& record = run.get_newest();
-  return std::ranges::any_of(runs_, [&](const auto& entry) {
-    const Run& other_run = entry.second;
-    const ReplicatedRecord& other = other_run.get_newest();
-    const bool is_borrower =
-        !other_run.has_own_address && (!run.waiting_worker_ids.empty() ||
-                                       2 * other_run.holder_ids.size() <= run.holder_ids.size());
-    return other_run.is_match() && !other.is_tentative() &&
-           other.version.fencing_epoch > record.version.fencing_epoch && !is_borrower &&
-           std::ranges::count(record.concurrent_keys, other.key) == 0 &&
-           (std::ranges::count(other.superseded_keys, record.key) != 0 ||
-            (record.start_epoch == 0 &&
-             std::ranges::count(other.superseded_keys, kAnyLegacyKey) != 0));
-  });
+  return std::ranges::any_of(runs_,
+                             [&](const auto& entry) { return run.is_superseded_by(entry.second); });
 }
 
 std::vector<RecordKey> RecordSurvey::list_unfinished_keys() const {
@@ -183,9 +185,15 @@ std::vector<RecordKey> RecordSurvey::list_partly_ended_keys() const {
   const auto is_unfinished = [](const auto& entry) {
     return entry.second.stage != RunStage::kEnded;
   };
+  const auto has_ended_successor = [this](const Run& run) {
+    return std::ranges::any_of(runs_, [&](const auto& entry) {
+      return run.is_superseded_by(entry.second) && has_ended(entry.first);
+    });
+  };
   std::vector<RecordKey> keys;
   for (const auto& [key, run] : runs_) {
-    if (run.is_match() && has_ended(key) && std::ranges::any_of(run.records, is_unfinished)) {
+    if (run.is_match() && std::ranges::any_of(run.records, is_unfinished) &&
+        (has_ended(key) || has_ended_successor(run))) {
       keys.push_back(key);
     }
   }

@@ -62,7 +62,8 @@ class RecordSurvey {
 
   // The runs with this scenario and name that are neither ended, superseded nor concurrent.
   [[nodiscard]] std::vector<RecordKey> list_unfinished_keys() const;
-  // Those with this scenario and name that have ended, but not in every worker's record.
+  // Those with this scenario and name that have ended or whose superseding run has, and that are
+  // unfinished in some worker's record.
   [[nodiscard]] std::vector<RecordKey> list_partly_ended_keys() const;
   // Those with this scenario and name that run at another address, beside this one.
   [[nodiscard]] std::vector<RecordKey> list_concurrent_keys() const;
@@ -118,6 +119,7 @@ class RecordSurvey {
     }
     [[nodiscard]] std::size_t count_unlocked_voters() const;
     [[nodiscard]] bool is_live_elsewhere() const;
+    [[nodiscard]] bool is_superseded_by(const Run& other_run) const;
     [[nodiscard]] bool has_voter_source(RecordSource source) const;
   };
 

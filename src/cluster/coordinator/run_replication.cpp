@@ -361,6 +361,10 @@ std::string RunReplication::check_injection() const {
     return "the fault was not injected: an earlier coordinator has computed the run's last step, "
            "so its faults are final";
   }
+  if (consensus_.awaits_establishment()) {
+    return "the fault was not injected: most of the expected workers have not stored the start of "
+           "this run, because they are not connected or their disks hang";
+  }
   if (!consensus_.has_connected_quorum()) {
     return fmt::format("the fault was not injected: only {} are connected; {}",
                        consensus_.describe_connected_voters(), kMissingQuorumRemedy);

@@ -198,7 +198,8 @@ class OversubscribedPodTest(PodTestCase):
         traffic = '[[traffic]]\npattern = "all-to-all"\nsize = "256KiB"\n'
         faults = make_fault("fabric-link", count=6) + make_fault("core-link", count=6)
         fabric = ("hosts=12", "nics_per_host=2", "planes=3", "spines=2", "pods=3", "cores=2")
-        assignments = [f"fabric.{item}" for item in (*fabric, "uplink_rate=100Gbps")]
+        links = ("uplink_rate=100Gbps", "core_link_delay=1us")
+        assignments = [f"fabric.{item}" for item in (*fabric, *links)]
         for seed in 1, 4, 5:
             with self.subTest(seed=seed):
                 summary = self.run_job(traffic + faults, *assignments, f"seed={seed}")

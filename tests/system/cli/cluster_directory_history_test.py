@@ -2,11 +2,12 @@
 
 import shutil
 import signal
+import unittest
 
 import cluster_run_selection_test
 from cli_testing import wait_until
 from cluster_takeover_test import FAULT
-from cluster_testing import ENDLESS_OPTIONS
+from cluster_testing import ENDLESS_OPTIONS, SprayProcess
 
 OUTPUT = "--output=machine0/out"
 TOKEN = "--token-file=token"
@@ -125,27 +126,6 @@ class SlowDirectoryHistoryTest(cluster_run_selection_test.SelectionTestCase):
         self.assertNotIn("epoch 1 starts", coordinator.log)
         self.inject_fault(0)
 
-    def test_a_start_that_has_computed_every_step_yields_to_another_start(self) -> None:
-        """Workers 0 and 1 leave before they get its record, which waits for the vote of worker 2."""
-        coordinator = self.start_machine(0, 3, "--worker-timeout=1s")
-        slow_worker = self.start_worker(2)
-        wait_until(lambda: "workers: 1" in self.run_spray("status", self.address, TOKEN))
-        slow_worker.send_signal(signal.SIGSTOP)
-        workers = [self.start_worker(index) for index in (0, 1)]
-        wait_until(lambda: len(list(self.directory.glob("state[01]/*.record"))) == 2)
-        self.kill_processes(workers)
-        slow_worker.send_signal(signal.SIGCONT)
-        processes = [self.start_machine(1, 2)]
-        client = self.start_spray("inject", self.addresses[1], *FAULT)
-        processes += [self.start_worker(index, join=self.addresses[1]) for index in (0, 1)]
-        self.assertEqual(client.wait_for_exit(), 0, client.log)
-        self.kill_processes(processes)
-        coordinator.wait_for_log("waiting for --join-timeout")
-
-        self.start_joined_workers(2)
-
-        self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
-
     def test_the_seal_of_a_copy_removes_no_fault_that_local_workers_confirmed(self) -> None:
         self.kill_processes(self.start_run(0, (0,)))
         shutil.copytree(self.directory / "machine0", self.directory / "machine1")
@@ -161,3 +141,45 @@ class SlowDirectoryHistoryTest(cluster_run_selection_test.SelectionTestCase):
         self.finish_run(self.start_run(1, (0,)))
 
         self.assert_fault_count(1, 2)
+
+
+class SlowTwoStartsTest(cluster_run_selection_test.SelectionTestCase):
+    def start_two_runs(self) -> tuple[SprayProcess, list[SprayProcess]]:
+        """Returns the first coordinator, and the second one with its workers and a confirmed fault.
+
+        Workers 0 and 1 leave the first before they get its record, which waits for worker 2's vote.
+        """
+        coordinator = self.start_machine(0, 3, "--worker-timeout=1s")
+        slow_worker = self.start_worker(2)
+        wait_until(lambda: "workers: 1" in self.run_spray("status", self.address, TOKEN))
+        slow_worker.send_signal(signal.SIGSTOP)
+        workers = [self.start_worker(index) for index in (0, 1)]
+        wait_until(lambda: len(list(self.directory.glob("state[01]/*.record"))) == 2)
+        self.kill_processes(workers)
+        slow_worker.send_signal(signal.SIGCONT)
+        processes = [self.start_machine(1, 2)]
+        client = self.start_spray("inject", self.addresses[1], *FAULT)
+        processes += [self.start_worker(index, join=self.addresses[1]) for index in (0, 1)]
+        self.assertEqual(client.wait_for_exit(), 0, client.log)
+        return coordinator, processes
+
+    def test_a_start_that_has_computed_every_step_yields_to_another_start(self) -> None:
+        coordinator, processes = self.start_two_runs()
+        self.kill_processes(processes)
+        coordinator.wait_for_log("waiting for --join-timeout")
+
+        self.start_joined_workers(2)
+
+        self.assertEqual(coordinator.wait_for_exit(), 3, coordinator.log)
+
+
+class SlowKnownIssueStandbyTest(cluster_run_selection_test.SelectionTestCase):
+    @unittest.expectedFailure
+    def test_a_standby_does_not_finish_without_the_fault_of_an_ended_run(self) -> None:
+        standby = self.start_machine(1, 1)
+        self.finish_run(self.start_faulty_run((0,)))
+
+        self.start_joined_worker(0)
+
+        if standby.wait_for_exit() == 0:
+            self.assert_fault_count(1, 1)

@@ -65,6 +65,16 @@ class SlowEarlierRunTest(SelectionTestCase):
 
         self.assert_fault_count(0, 0)
 
+    def test_the_next_run_gets_no_fault_after_the_loss_of_a_discard(self) -> None:
+        self.kill_processes(self.start_faulty_run((0, 1, 2)))
+        self.finish_run([self.start_coordinator(1), self.start_worker(0)])
+        shutil.rmtree(self.directory / "machine0")
+        self.kill_processes(self.start_run(0, (0, 2, 4)))
+
+        self.finish_run(self.start_run(0, (2, 4, 5)))
+
+        self.assert_fault_count(0, 0)
+
     def test_a_predecessor_finishes_with_the_fault_of_its_finished_successor(self) -> None:
         self.kill_processes(self.start_faulty_run((0,)))
         (self.directory / "machine0").rename(self.directory / "machine1")
