@@ -49,15 +49,17 @@ No true outage of 192 runs with faults in most planes or of endpoints was lost. 
 | 4% of the packets late, in 32 reports | 1 more fault listed and 22 more wrong groups in 263 runs |
 | The same in 256 reports: chosen | On 16 new seeds with links at 45 to 69% of their rate on typical hardware, 30 of 32 are listed, against 7 |
 | The least delay through a link, for one that never queues | Not built: at 90% of the rate it differs by 36 ns, below the logs' resolution |
+| Each member's delay against the median of its stripe, for that link | Tried on the logs of a ring. The link's 32 ns rank 11th of 1,024, level with other links of its leaf. On typical hardware, without a correction for the cables, it ranks 477th |
 
 The rule then listed the leaf of a healthy 100,000-to-1 incast, so it excludes events at one receiver. It still gives new candidates in 2 of the survey's 318 healthy runs.
 
 A component with a logged event and reports that congestion explains is now a candidate: 13 more faults listed and 12 more wrong groups in 349 runs.
+Its reports count towards that row if the logged events are too few for one (`OneLoggedLossPutsTheCongestionOfALinkInDoubt`). In 109 later runs that part listed no further fault, and added 4 wrong groups.
 
 ## The end of the search
 
 A merge in the last round could absorb a slow leaf into its set, and leave its other events unexplained. A further round of replacements repaired that run, but undid right merges in three others: 19 more partial rows.
-Only the remaining events are explained now.
+Only the remaining events are explained now. That also spares one healthy run of the survey 31 candidates (`test_congestion_that_the_last_merge_leaves_makes_no_candidate`).
 
 ## The campus
 

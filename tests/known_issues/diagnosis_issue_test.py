@@ -29,6 +29,15 @@ class SlowKnownIssueSuspectsTest(SuspectsScaleTestCase):
             fault = [{target="fabric-link", kind="degrade", at="90028us", silent=true, rate="40Gbps"}]""")
         self.assertLessEqual(faulty, listed)
 
+    @unittest.expectedFailure
+    def test_lossy_links_of_overloaded_cores_are_listed(self) -> None:
+        faulty, listed, _ = self.run_scenario("""
+            fabric = {hosts=256, nics_per_leaf=32, pods=4, cores=8, core_link_delay="5us"}
+            traffic = [{pattern="all-to-all", size="128KiB", group_size=64, placement="random", scope="pod", jitter="20us"},
+                       {pattern="ring", size="16MiB", placement="random", jitter="20us"}]
+            fault = [{target="core-link", kind="drop", probability=0.02, count=16, silent=true}]""")
+        self.assertGreaterEqual(sum(component.startswith("core-link") for component in listed), len(faulty))
+
 
 class KnownIssueConfirmedSuspectsTest(SuspectsScaleTestCase):
     @unittest.expectedFailure

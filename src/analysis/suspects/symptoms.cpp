@@ -23,7 +23,7 @@ constexpr int kBurstRoundTripCount = 3;
 constexpr double kMaxDoubtfulLoad = 0.75;
 constexpr double kMaxRefutingLoad = 0.35;
 constexpr double kMinExcessLoad = 1.05;
-// Of the packets of a healthy component whose routes trim. At most 0.2% were measured.
+// Of the packets of a healthy link whose routes trim. At most 0.2% were measured.
 constexpr double kMaxFalseLossRate = 0.005;
 constexpr double kMinSlowLinkProbability = 0.04;
 constexpr double kMinSlowLinkReportCount = 256.0;
@@ -124,12 +124,18 @@ bool has_unexplained_losses(const Scenario& scenario, const ObservationTable& ta
   const double false_count =
       table.count_duplicates(is_switch_set ? components.get_id(ComponentIndex::kFabricSite) : id);
   const double loss_count = sum_counts(table, hypothesis.events);
-  const double loss_rate =
-      hypothesis.probability * loss_count / static_cast<double>(hypothesis.events.size());
+  // Any other component stands for several links, whose traffic dilutes the losses of one.
+  const Component component = components.get_component(id);
+  const bool is_one_link =
+      component.target == FaultTarget::kNicLink ||
+      (component.target == FaultTarget::kFabricLink && component.spine != Component::kAny);
+  const bool has_few_losses =
+      is_one_link && hypothesis.probability * loss_count <
+                         kMaxFalseLossRate * static_cast<double>(hypothesis.events.size());
   // Trimming causes false reports. A few can all be in one plane, as beside a slow link of another,
   // or if steps repeat a collision. Many are only if that plane has an excess load.
   const bool can_be_false =
-      loss_rate < kMaxFalseLossRate || !has_counterparts(scenario, components, id) ||
+      has_few_losses || !has_counterparts(scenario, components, id) ||
       compute_relative_load(table, id, table.get_events()[hypothesis.events.front()].plane,
                             scenario.fabric.plane_count) >= kMinExcessLoad;
   const Congestion min_congestion = can_be_false ? Congestion::kTrimming : Congestion::kOverflow;
