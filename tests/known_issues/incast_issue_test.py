@@ -30,3 +30,11 @@ fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "5Gbps" }]
 """,
             fair_share_us=[16.5],
         )
+
+    @unittest.expectedFailure
+    def test_port_buffer_far_below_the_bandwidth_delay_product_without_trimming(self) -> None:
+        self.assert_promise_holds(
+            """fabric = { hosts = 65, trimming = false, link_rate = "800Gbps", link_delay = "3us", port_buffer = "32KiB" }
+traffic = [{ pattern = "incast", size = 4000 }]
+"""
+        )
