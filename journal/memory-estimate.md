@@ -73,13 +73,15 @@ The data were 300 runs above 500 MiB, of which the estimate had 275 within 0.9 t
 | Miss | Cause | Now |
 | --- | --- | --- |
 | Long cables or a slow NIC, 0.35 to 0.58; found by an independent test | Until the first ACK, the first packets are retransmitted up to twice each, but at most one round's packets counted | They count sqrt(delay / 2 R) times. The four jobs from which I took that have 0.93 to 0.99, and rings of 2 MiB on 128 hosts 0.87 to 1.4. Those of 256 KiB, with peaks of 42 to 153 MiB, have 0.5 to 1.0 |
-| Real payloads with jitter, up to 2.0 | Jitter counted like losses, with 2.2 times the open parity blocks. The peaks show as many as without it | Only losses count, with 1.5 times |
 | Real payloads beside a dead plane, 0.73 to 0.87 | A short write's chance of a row grows with its packets, and a block whose rows are lost stays open | Both count |
 | Workers beside a failure, 0.66 | The coordinator took 173 MiB to replay the pace, for 89 without a fault, while the workers kept theirs | 10 bytes for each packet with a record |
 
-Those 300 then had 280 within the range, 7 below, and 0.78 at the least. The term for workers costs three overestimates.
+The term for workers costs three overestimates among those 300.
+
+Taken back: no further parity blocks for jitter, and 3.5 round trips for 5.3 with losses. Writes of 16 packets had as many blocks with jitter as without, and the 300 had 280 within the range.
+But a new job with writes of 30 packets fell from 0.93 to 0.60, and the 63 new jobs with real payloads gained nothing.
 
 Not changed: a run on workers peaked at 766 and at 1,044 MiB in two builds on a loaded machine, and each checkpoint raises the peak, so no one figure is within the range for all of them.
 A fit would drop the workers' share of 23%, because most of these runs end before a checkpoint. Accumulators that only refer to their packets would remove the rest of the parity's term, but change the decoder that real hosts share.
 
-`EstimateTest` has the peaks of the first, second and fourth row.
+`EstimateTest` has peaks of each row.

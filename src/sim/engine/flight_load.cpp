@@ -24,9 +24,9 @@ constexpr double kLongRoundTripCount = 10.0;
 // Each stores a whole packet, which takes longer than its delay with a large MTU.
 constexpr double kForwardingLinkCount = 4.0;
 // The writes that end within so many round trips of a NIC's last have parity at once. Equal writes
-// end in turn, unless losses disturb the order. Of drawn ones, the short end early.
+// end in turn, unless jitter or losses disturb the order. Of drawn ones, the short end early.
 constexpr double kOrderedTailRoundTripCount = 2.4;
-constexpr double kDisturbedTailRoundTripCount = 3.5;
+constexpr double kDisturbedTailRoundTripCount = 5.3;
 constexpr double kMinDisturbingLossRate = 0.004;
 constexpr double kDrawnTailRoundTripCount = 1.4;
 // As in Sender::count_parity_rows: the packets for each row with one peer, and with several.
@@ -57,6 +57,7 @@ struct NicWrites {
   double exposed_packet_count = 0.0;
   double long_write_count = 0.0;  // Those that fill a stripe.
   bool has_drawn_sizes = false;
+  bool has_jitter = false;
 };
 
 Seconds compute_transmit_time(const Model& model, NicId nic, const workload::TrafficLoad& load) {
@@ -118,6 +119,7 @@ NicWrites sum_nic_writes(const Model& model, NicId nic, workload::EdgeDirection 
     const Seconds round_duration = writes.duration + round_trip / 2;
     const double round_count = std::min(1 + block.jitter / round_duration / 2,
                                         std::max(kMaxBurstRoundShare * block.round_count, 1.0));
+    writes.has_jitter |= block.jitter != Picoseconds{0};
     writes.burst_packet_count += part.packet_count * round_count;
     const Seconds block_duration =
         block.round_count > 1 ? block.round_count * round_duration : active_duration;
@@ -140,7 +142,7 @@ NicWrites sum_nic_writes(const Model& model, NicId nic, workload::EdgeDirection 
 double estimate_parity_row_count(const Model& model, const NicWrites& writes) {
   const workload::TrafficLoad& load = writes.load;
   const Seconds round_trip = model.environment.profile.round_trip;
-  const bool is_disturbed = model.loss_rates.mean >= kMinDisturbingLossRate;
+  const bool is_disturbed = writes.has_jitter || model.loss_rates.mean >= kMinDisturbingLossRate;
   const Seconds tail_duration = round_trip * (writes.has_drawn_sizes ? kDrawnTailRoundTripCount
                                               : is_disturbed         ? kDisturbedTailRoundTripCount
                                                                      : kOrderedTailRoundTripCount);

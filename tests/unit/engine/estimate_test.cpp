@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <string>
+#include <tuple>
 
 #include "base/error.hpp"
 #include "base/memory_guard.hpp"
@@ -151,20 +152,25 @@ TEST(EstimateTest, QueuePairsAndLongCablesKeepMorePacketsInFlight) {
   }
 }
 
-TEST(EstimateTest, JitterAddsNoParityRowsToRealPayloads) {
-  const Model model(parse_scenario(R"(
-    fabric = { hosts = 320, nics_per_leaf = 32 }
-    transport = { mtu = 16384 }
-    job = { payload = "bytes" }
-    [[traffic]]
-    pattern = "all-to-all"
-    size = "256KiB"
-    group_size = 32
-    placement = "random"
-    jitter = "20us")"));
-  constexpr double kPeakMebibytes = 731;
-  EXPECT_NEAR(static_cast<double>(estimate_memory_size(model, /*thread_count=*/2) >> 20),
-              kPeakMebibytes, 0.2 * kPeakMebibytes);
+TEST(EstimateTest, JitterAndLossesOpenParityBlocksOfRealPayloads) {
+  for (const auto& [tables, group_size, peak_mebibytes] :
+       {std::tuple("fabric = { hosts = 320, nics_per_leaf = 32 }\ntransport = { mtu = 9000 }", 32,
+                   897),
+        std::tuple("fabric = { hosts = 128, nics_per_leaf = 256 }\ntransport = { mtu = 65536 }\n"
+                   "fault = [{ target = 'plane', kind = 'down', silent = true }]",
+                   64, 719)}) {
+    const Model model(parse_scenario(std::string(tables) + R"(
+      job = { payload = "bytes" }
+      [[traffic]]
+      pattern = "all-to-all"
+      size = "256KiB"
+      placement = "random"
+      jitter = "20us"
+      group_size = )" + std::to_string(group_size)));
+    EXPECT_NEAR(static_cast<double>(estimate_memory_size(model, /*thread_count=*/2) >> 20),
+                peak_mebibytes, 0.2 * peak_mebibytes)
+        << tables;
+  }
 }
 
 TEST(EstimateTest, CoordinatorHoldsThePaceRecordsBesideItsWorkers) {
