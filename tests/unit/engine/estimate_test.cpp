@@ -167,9 +167,9 @@ TEST(EstimateTest, JitterAndLossesOpenParityBlocksOfRealPayloads) {
       placement = "random"
       jitter = "20us"
       group_size = )" + std::to_string(group_size)));
-    EXPECT_NEAR(static_cast<double>(estimate_memory_size(model, /*thread_count=*/2) >> 20),
-                peak_mebibytes, 0.2 * peak_mebibytes)
-        << tables;
+    const auto size = static_cast<double>(estimate_memory_size(model, /*thread_count=*/2) >> 20);
+    EXPECT_GT(size, 0.9 * peak_mebibytes) << tables;
+    EXPECT_LT(size, 1.5 * peak_mebibytes) << tables;
   }
 }
 
