@@ -9,8 +9,10 @@
   | | Median | p90 | Over 5% too low | Over 5% too high | Cost 0, of 189 that lost over 5% |
   | --- | --: | --: | --: | --: | --: |
   | Before | 8.4% | 93.5% | 180 | 1 | 93 |
-  | After | 2.5% | 14.2% | 38 | 58 | 6 |
+  | All kinds of fault | 2.5% | 14.2% | 38 | 58 | 6 |
+  | All but `degrade`: chosen | 2.8% | 20.5% | 62 | 47 | 22 |
 
   A repair can overlap a wait that the healthy run has too, and only a control shows that.
-- **Not fixed.** Indirect effects, and queueing that reads [unattributed](../unattributed-time.md).
-- **Test.** `FaultCostTest.test_cost_includes_the_repairs_of_earlier_rounds`.
+  The path charges a degrade its share of a full queue, even an empty one. An independent test found a plane at 90% charged 102 us of a ring's hardware delays, for 3, and ranked above a real pause. So a degrade keeps its earlier cost.
+- **Not fixed.** The waits behind a degraded link, indirect effects, and queueing that reads [unattributed](../unattributed-time.md).
+- **Test.** `FaultCostTest.test_cost_includes_the_repairs_of_earlier_rounds` and `test_a_mild_degrade_is_not_charged_the_delays_of_the_hardware`.

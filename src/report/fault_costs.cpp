@@ -43,15 +43,16 @@ void add_repair_cost(const metrics::ResultChunk& chunk, FaultCosts& costs) {
 }
 
 // Raises each fault's repair cost to its time on `path` beyond its ideal cost. Those times share
-// the step's time after its ideal end, if their sum exceeds it.
-void add_path_costs(const metrics::ResultChunk& chunk, const metrics::CriticalPath& path,
-                    Picoseconds step_time, FaultCosts& costs) {
+// the step's time after its ideal end, if their sum exceeds it. A degrade is omitted: its time
+// assumes a full queue, and is only an upper bound.
+void add_path_costs(const Scenario& scenario, const metrics::ResultChunk& chunk,
+                    const metrics::CriticalPath& path, Picoseconds step_time, FaultCosts& costs) {
   std::map<std::uint32_t, Picoseconds> wait_times;
   Picoseconds total_time{0};
   for (const auto& [duration, index] : path.faults) {
     const auto fault_index = static_cast<std::uint32_t>(index);
     if (const Picoseconds ideal_cost = costs.get_value(fault_index).ideal_cost;
-        duration > ideal_cost) {
+        duration > ideal_cost && scenario.faults.at(fault_index).kind != FaultKind::kDegrade) {
       wait_times[fault_index] = duration - ideal_cost;
       total_time += duration - ideal_cost;
     }
@@ -84,7 +85,7 @@ FaultCosts compute_fault_costs(const Scenario& scenario, const metrics::ResultCh
       costs[fault_index] = {.delayed_step_count = 1, .ideal_cost = cost};
     }
     add_repair_cost(chunk, costs);
-    add_path_costs(chunk, path, step_time, costs);
+    add_path_costs(scenario, chunk, path, step_time, costs);
     return costs;
   }
   for (const auto& [fault_index, cost] : ideal_costs) {

@@ -107,6 +107,20 @@ class FaultCostTest(CliTestCase):
         self.assertLessEqual(cost_ns, step["slowest_ns"] - step["fault_free_ideal_ns"] + 1)
         self.assertEqual(fault["delayed_steps"], 1)
 
+    def test_a_mild_degrade_is_not_charged_the_delays_of_the_hardware(self) -> None:
+        self.write_file("job.toml", """
+            fabric = {hosts=16, nics_per_host=1, nics_per_leaf=4}
+            hardware = {preset="typical"}
+            traffic = [{pattern="ring", size="32KiB", rounds=200}]
+            fault = [{target="plane", kind="degrade", rate="90Gbps"},
+                     {target="host", host=3, kind="pause", at="100us", duration="25us"}]""")
+        self.compute_digest("job.toml", "--seed=2")
+
+        degrade_ns, pause_ns = (
+            fault["ideal_cost_ns"] + fault["repair_cost_ns"] for fault in self.read_summary("last")["faults"]
+        )
+        self.assertLess(degrade_ns, pause_ns)
+
     def test_control_gives_the_growth_of_the_job(self) -> None:
         output = self.run_faults(
             ['target = "nic", kind = "down", nic = 1, at = "5ms", duration = "30ms"'], "--control"
