@@ -162,6 +162,7 @@ void FailureSurvey::explain_failed_steps(bool is_final) {
         unprobed = &incident;
       } else if (const auto range = entry->second.find_failure_end();
                  range && failed.step.start < range->second) {
+        entry->second.explains_failed_step = true;
         return true;
       }
     }
@@ -169,8 +170,10 @@ void FailureSurvey::explain_failed_steps(bool is_final) {
       return false;
     }
     const ClassifiedIncident& cause = unprobed != nullptr ? *unprobed : failed.incidents->back();
-    probed_incidents_.try_emplace(cause.id, ProbedIncident{cause})
-        .first->second.outcomes[failed.step.start] = true;
+    ProbedIncident& probed =
+        probed_incidents_.try_emplace(cause.id, ProbedIncident{cause}).first->second;
+    probed.outcomes[failed.step.start] = true;
+    probed.explains_failed_step = true;
     return true;
   });
   count_failures();
@@ -441,7 +444,11 @@ FailureSpan FailureSurvey::draw_span(const ClassifiedIncident& incident,
   const double end_quantile = convert_to_unit_interval(draw_bits(SurveyDraw::kEnd, incident.id));
   if (const auto entry = probed_incidents_.find(incident.id);
       entry != probed_incidents_.end() && !entry->second.outcomes.empty()) {
-    return compute_span(entry->second, end_quantile);
+    FailureSpan span = compute_span(entry->second, end_quantile);
+    span.is_joint =
+        entry->second.explains_failed_step &&
+        incident.fault.end - incident.fault.start < job_->get_scenario().transport.timeout;
+    return span;
   }
   if (!is_eligible(incident)) {
     return {};

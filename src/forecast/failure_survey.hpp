@@ -19,6 +19,8 @@ struct FailureSpan {
   Picoseconds end{0};
   double probability = 0.0;  // For each of those steps.
   bool is_drawn = false;     // Another course can have another span.
+  // The incident is shorter than the timeout, but a sample of the job failed with it and others.
+  bool is_joint = false;
 };
 
 // Finds the incidents that fail steps for want of a route, which the ideal times do not show: a
@@ -57,7 +59,8 @@ class FailureSurvey {
     std::map<Picoseconds, bool> outcomes{};  // By a step's start: whether it failed.
     bool is_pending = false;
     bool is_masked = false;  // The step before it failed, so its probes omit all other incidents.
-    bool has_earlier_step = false;  // The step before it has been simulated.
+    bool explains_failed_step = false;  // One of add_failed_step.
+    bool has_earlier_step = false;      // The step before it has been simulated.
     bool has_start_probe = false;
     bool has_end_probe = false;
     bool fails_at_start = false;

@@ -43,8 +43,10 @@ std::optional<FailureCause> FailureTracker::find_cause(BlockPattern pattern, con
   // A span holds for the first step that its incident can fail, however short it is.
   std::erase_if(causes_[pattern], [&](FailureCause& cause) {
     const bool has_ended = cause.span.end <= start;
+    const Fault& fault = cause.incident.fault;
     if (!(has_ended && cause.has_met_step) &&
-        job_->can_fail_step(cause.incident.fault, loads, start, end)) {
+        (cause.span.is_joint ? fault.start < end && start < fault.end
+                             : job_->can_fail_step(fault, loads, start, end))) {
       cause.has_met_step = true;
       add_candidate(cause);
     }

@@ -35,6 +35,18 @@ fault = [
   { target = "spine", kind = "down", plane = 0, spine = 1, at = "2385ms", duration = "50ms" },
 ]
 """
+# Beside the first fault, the other two cut a route from 999 to 1013 ms.
+SHORT_OUTAGES = """
+fabric = { hosts = 8, nics_per_host = 1, planes = 1, nics_per_leaf = 4, spines = 2 }
+transport = { timeout = "10ms" }
+job = { steps = 200, step_period = "20ms", restart_time = "1s" }
+traffic = [{ pattern = "all-to-all", size = "16KiB" }, { pattern = "ring", size = "16KiB", start = "8ms" }]
+fault = [
+  { target = "fabric-link", leaf = 0, spine = 0, plane = 0, kind = "down", at = "900ms", duration = "200ms" },
+  { target = "fabric-link", leaf = 1, spine = 1, plane = 0, kind = "down", at = "999ms", duration = "8ms" },
+  { target = "spine", spine = 1, plane = 0, kind = "down", at = "1006ms", duration = "7ms" },
+]
+"""
 LOSSY_CORE_SCENARIO = """
 seed = 112
 job = { steps = 150 }
@@ -153,6 +165,15 @@ class JointFailureForecastTest(CliTestCase):
 
         restarts = json.loads(self.read_file("out/forecast.json"))["restarts"]
         self.assertEqual(restarts["estimate"], 60)
+
+    def test_two_outages_below_the_timeout_fail_a_step_together(self) -> None:
+        self.write_file("job.toml", SHORT_OUTAGES)
+        self.run_spray("run", "job.toml", "--threads=1", "--output=run", expected_status=1)
+
+        self.run_spray("forecast", "job.toml", "--duration=4s", "--samples=40", "--threads=2", "--output=out")
+
+        restarts = json.loads(self.read_file("out/forecast.json"))["restarts"]
+        self.assertEqual(restarts["estimate"], 1)
 
     def test_a_harmless_fault_is_not_charged_for_outages_that_have_ended(self) -> None:
         self.write_file("job.toml", OUTAGES_BETWEEN_STEPS)
