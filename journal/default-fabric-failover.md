@@ -24,6 +24,9 @@ With short last turns in short rounds too, the 504 had 32 misses, but a small jo
 
 In 156 other pairwise exchanges, beside loss, flaps or slow links, with pods or with entropy labels, each class takes 0.97 to 1.01 of its earlier time, and single runs 0.83 to 1.15.
 
+At 43bbbebb, seeds 20000 to 20503 have 21 misses and no failed write: 12 with a window, 5 with uneven sizes, 2 pairwise and 2 beside a ring. 463 are `held`.
+No change since the 35 aimed at these jobs, so the difference is probably that of the seeds. Both counts are the program's own `limit_exceeded`.
+
 ## What stands in the way
 
 | Case | Cause |

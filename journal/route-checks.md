@@ -84,6 +84,29 @@ Not built: a copy of a header-sized write, which would do nothing for larger one
 Wrong guess: probes are harmless wherever their wire time is small. With a buffer of eight packets, the p99 of a healthy 8 KiB incast rose from three round trips to four, also with the other rules off.
 Probably they shift each port's trimmed headers, so that the retransmission slots no longer alternate between the planes. Such buffers have early timers anyway, so writes of several packets have no check there.
 
+## Result
+
+Seeds from 20001, which chose nothing: f9ba7053, without checks, against 43bbbebb. `survey_incast.py` judges from writes.csv. No write failed.
+
+| Family | Runs | Misses before | After | Mean ratio before | After | Worst before | After |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `mixed` | 200 | 14 | 2 | 1.57 | 1.46 | 6.5 | 3.6 |
+| `short` | 100 | 46 | 7 | 3.00 | 2.25 | 6.9 | 4.9 |
+| `pods` | 60 | 20 | 3 | 2.23 | 1.97 | 4.0 | 3.8 |
+| `no-trimming` | 60 | 8 | 4 | 1.84 | 1.68 | 6.9 | 6.8 |
+
+Each of those misses was one before too. On seeds 1 to 200, `mixed` went from 18 to 3.
+
+The [keepalives' surveys](keepalives.md#results) between the same commits and on the same new seeds. Times are geometric means over the runs without an error.
+
+| Jobs | Runs | With a failed write, before | After | Time | At worst |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Slow receivers | 40 | 9 | 8 | 1.03 | 1.24 |
+| A slow NIC with 7 to 127 peers | 80 | 2 | 1 | 0.99 | 1.41 |
+| A slow NIC with up to 5 peers | 80 | 1 | 1 | 1.02 | 1.63 |
+| A flapping NIC | 150 | 7 | 8 | 1.03 | 4.1 |
+| A NIC that drops 50 to 97% | 150 | 1 | 1 | 0.99 | 2.6 |
+
 ## Costs
 
 The slowest write of a 512-to-1 incast in us, on one seed:

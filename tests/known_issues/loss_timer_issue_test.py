@@ -36,6 +36,40 @@ fault = [
 ]
 """
 
+OUTAGE_AFTER_A_REPAIR = """
+seed = 2
+
+[fabric]
+hosts = 17
+nics_per_host = 8
+
+[transport]
+timeout = "100ms"
+
+[job]
+steps = 1
+
+[[traffic]]
+pattern = "incast"
+senders = 16
+size = 266990
+
+[[fault]]
+target = "nic"
+nic = 0
+kind = "degrade"
+rate = "100Mbps"
+duration = "28479us"
+
+[[fault]]
+target = "nic"
+nic = 0
+kind = "down"
+silent = true
+at = "28509us"
+duration = "20us"
+"""
+
 
 class KnownIssueLossTimerTest(IncastTestCase):
     def run_scenario(self, scenario: str) -> None:
@@ -59,3 +93,9 @@ class KnownIssueLossTimerTest(IncastTestCase):
         ring = self.read_summary("last")["traffic"][1]
         # It needs 135 us, and P3 allows 200 us for the recovery.
         self.assertLess(ring["writes"]["completion_ns"]["max"], 400_000)
+
+    @unittest.expectedFailure
+    def test_incast_ends_soon_after_an_outage_that_follows_the_repair_of_its_receiver(self) -> None:
+        self.run_incast(OUTAGE_AFTER_A_REPAIR)
+        # The outage ends at 28.53 ms. Without it the incast ends 0.3 ms after the repair.
+        self.assertLess(self.read_summary("last")["steps"][0]["slowest_ns"], 30_500_000)
