@@ -17,6 +17,10 @@ No rank can finish a collective without every other. So a rank that has passed a
 A label is a hash of the callback's name and line, and the number of attachments of that code. The number separates the rounds of a loop.
 It is compared only after an expired wait, since concurrent threads can attach the same code in another order on each rank.
 
+The label of a callback on a future of the group's own collectives counts only if the asking rank has passed such a callback, which only another callback can do. The first version always compared it, and an independent test showed two rejected programs:
+PowerSGD on unequal subgroups beside a straggler, whose numbers differ, and a root with another callback than the other ranks. A wrapper around `get_future` supplies the future's group.
+The second version never compared it, and that test got swapped sums from two such callbacks, of which one was slow.
+
 The labels come from wrappers around `then` and `add_done_callback`, the only [exact source](callback-inspection.md#failing-the-mismatch-without-an-inspection). The first `spray` group installs them.
 Unlike the reverted ones they read no argument but the callback's name, and decide no wait.
 
@@ -37,7 +41,7 @@ The same holds if the future is over a second later than every rank's direct cal
 
 ## Cost
 
-A correct program fails if one rank passes a callback while another calls that collective from a callback that the first is not in.
+A correct program fails if one rank passes a callback while another calls that collective from a callback that the first is not in, on a future that is not the group's own.
 
 Median milliseconds of an all-reduce of 64 B on four ranks, in three alternating runs at a machine load of 80 to 110:
 

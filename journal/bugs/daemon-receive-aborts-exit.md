@@ -13,6 +13,7 @@ The exit failed the receive, and the thread then took the interpreter's lock dur
 ## Fix
 
 Once the exit closes the groups, such a thread's failed wait does not return, as with Gloo.
+It does return if the exit still waits for a callback a second later: an independent test hung the first version with a callback that needed that thread's lock.
 
 ## Tests
 

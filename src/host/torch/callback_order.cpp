@@ -39,6 +39,8 @@ using FuturePredicate = c10::function_ref<bool(const PendingFuture&)>;
 constexpr std::chrono::seconds kOptionalWaitTimeout{1};
 
 constexpr int kCodeHashShift = 32;  // In a CallbackLabel.
+// In the label of a collective's origin, if the callback's future is of that collective's group.
+constexpr CallbackLabel kOwnFutureFlag = CallbackLabel{1} << (kCodeHashShift - 1);
 
 constexpr const char* kTimeoutCause =
     "a collective has waited for the callback of an earlier future until its timeout";
@@ -58,7 +60,7 @@ struct Registry {
 Registry* registry = new Registry;
 
 thread_local std::shared_ptr<PendingFuture> running_future;
-thread_local CallbackLabel running_label = 0;
+thread_local CallbackContext running_context;
 
 // The callbacks that a collective is the first of its group to pass.
 struct PassedCallbacks {
@@ -207,13 +209,18 @@ const char* request_order(std::unique_lock<std::mutex>& lock, PendingFuture& pen
 // Job::may_start of a collective with `label`. A rank that calls from another callback may be in
 // one of the passed ones. A rank may also have called directly, after it has sent the message that
 // such a callback waits for, so the optional wait counts from the last rank's call.
-bool may_pass_callbacks(const PassedCallbacks& passed, CallbackLabel label,
+bool may_pass_callbacks(const PassedCallbacks& passed, GroupId group, CallbackLabel label,
                         std::span<const collectives::CallOrigin> origins) {
   // Concurrent threads can attach the same code in another order on each rank.
   const int ignored_bit_count = passed.has_wait_expired ? 0 : kCodeHashShift;
+  // Only another callback can pass one of the group's own futures.
+  const bool has_passed_own_future =
+      std::ranges::count(passed.futures, group, &PendingFuture::group) != 0;
   bool has_recent_call = false;
   for (const collectives::CallOrigin& origin : origins) {
-    if (origin.label != 0 && (origin.label ^ label) >> ignored_bit_count != 0) {
+    const bool may_be_passed =
+        origin.label != 0 && (has_passed_own_future || (origin.label & kOwnFutureFlag) == 0);
+    if (may_be_passed && (origin.label ^ label) >> ignored_bit_count != 0) {
       throw messaging::GroupError(kUnorderedCause);
     }
     has_recent_call |= std::chrono::steady_clock::now() < origin.time + kOptionalWaitTimeout;
@@ -295,25 +302,30 @@ const char* order_collective(GroupId group, std::chrono::milliseconds timeout,
                 return other.group != group && other.creator == std::this_thread::get_id();
               },
               passed);
-  job.origin = {running_label, std::chrono::steady_clock::now()};
+  const CallbackLabel label =
+      running_context.label | (running_context.group == group ? kOwnFutureFlag : 0);
+  job.origin = {label, std::chrono::steady_clock::now()};
   if (passed.has_wait_expired) {
     job.origin.time -= kOptionalWaitTimeout;
   }
   if (!passed.futures.empty()) {
-    job.may_start = std::bind_front(may_pass_callbacks, std::move(passed), running_label);
+    job.may_start = std::bind_front(may_pass_callbacks, std::move(passed), group, label);
   }
   return has_returned ? nullptr : kTimeoutCause;
 }
 
-CallbackLabel record_attachment(std::uint32_t code_hash) {
+CallbackContext record_attachment(std::uint32_t code_hash, GroupId future_group) {
+  // A rank can have passed the callback that attaches this one.
+  const bool keeps_group = running_context.label == 0 || running_context.group == future_group;
   const std::lock_guard lock(registry->mutex);
   ++registry->attachment_count;
-  return CallbackLabel{code_hash} << kCodeHashShift |
-         ++registry->attachment_counts_by_code[code_hash];
+  const std::uint32_t count = ++registry->attachment_counts_by_code[code_hash];
+  return {CallbackLabel{code_hash} << kCodeHashShift | count % kOwnFutureFlag,
+          keeps_group ? future_group : nullptr};
 }
 
-CallbackLabel exchange_callback_label(CallbackLabel label) {
-  return std::exchange(running_label, label);
+CallbackContext exchange_callback_context(CallbackContext context) {
+  return std::exchange(running_context, context);
 }
 
 bool is_running_callbacks() { return running_future != nullptr; }

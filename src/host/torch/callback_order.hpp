@@ -42,11 +42,18 @@ void run_callbacks(const std::shared_ptr<PendingFuture>& pending,
 // the attachments of that code so far. It is 0 outside a callback.
 using CallbackLabel = std::uint64_t;
 
-// Precedes the attachment of a callback to any future.
-[[nodiscard]] CallbackLabel record_attachment(std::uint32_t code_hash);
+struct CallbackContext {
+  CallbackLabel label = 0;
+  // That of its future, unless a callback of another group's future has attached it.
+  GroupId group = nullptr;
+};
 
-// Sets the label of the callback that this thread runs, and returns the previous one.
-CallbackLabel exchange_callback_label(CallbackLabel label);
+// Precedes the attachment of a callback to any future. `future_group` is that of the collective
+// whose future it is, or to whose future it is chained.
+[[nodiscard]] CallbackContext record_attachment(std::uint32_t code_hash, GroupId future_group);
+
+// Sets the context of the callback that this thread runs, and returns the previous one.
+CallbackContext exchange_callback_context(CallbackContext context);
 
 // Whether the caller is within run_callbacks.
 [[nodiscard]] bool is_running_callbacks();

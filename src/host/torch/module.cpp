@@ -92,8 +92,13 @@ c10::intrusive_ptr<c10d::Backend> create_backend(int rank, std::size_t thread_co
 
 PYBIND11_MODULE(_backend, module) {
   module.def("create_backend", create_backend);
+  const python::class_<CallbackContext> context_type(module, "CallbackContext");
   module.def("record_attachment", record_attachment);
-  module.def("exchange_callback_label", exchange_callback_label);
+  module.def("exchange_callback_context", exchange_callback_context);
+  module.def("get_collective_group", [](const c10d::Work& work) {
+    const auto* own_work = dynamic_cast<const Work*>(&work);
+    return own_work != nullptr ? own_work->get_collective_group() : nullptr;
+  });
   // Any exit handler may call a collective. The interpreter releases the handlers' arguments when
   // all have run, and before its finalization.
   python::module_::import("atexit").attr("register")(python::module_::import("builtins").attr("id"),

@@ -1,6 +1,6 @@
 #include "host/torch/work.hpp"
 
-#include <unistd.h>
+#include <thread>
 
 #include "host/backend/library_thread.hpp"
 #include "host/torch/interpreter_lock.hpp"
@@ -11,14 +11,17 @@ namespace {
 std::atomic<std::size_t> callback_thread_count = 0;
 std::atomic<std::thread::id> exiting_thread;
 
+constexpr std::chrono::seconds kCallbackCheckPeriod{1};
+
+// It returns if the exit still waits for a callback, which may need a lock of this thread.
 void block_daemon_thread_at_exit() {
   const std::thread::id thread = exiting_thread;
   if (thread != std::thread::id{} && thread != std::this_thread::get_id() &&
       !is_running_callbacks()) {
     const InterpreterLockRelease release;
-    while (true) {
-      pause();
-    }
+    do {
+      std::this_thread::sleep_for(kCallbackCheckPeriod);
+    } while (callback_thread_count == 0);
   }
 }
 
@@ -108,7 +111,7 @@ c10::intrusive_ptr<c10::ivalue::Future> Work::getFuture() {
     auto future = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors());
     const bool is_completed = isCompleted();
     if (!is_completed) {
-      pending_future_ = add_pending_future(*future, is_collective ? group_id_ : nullptr);
+      pending_future_ = add_pending_future(*future, get_collective_group());
     }
     future_ = std::move(future);
     if (is_completed) {

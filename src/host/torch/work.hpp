@@ -21,6 +21,10 @@ class Work final : public c10d::Work {
 
   // Waits for the callbacks that precede this collective, or else aborts the group.
   void wait_for_order(collectives::Job& job) const;
+  // It is null for a send or a receive.
+  [[nodiscard]] GroupId get_collective_group() const {
+    return c10d::isP2POp(opType_) ? nullptr : group_id_;
+  }
   void set_sequence_number(std::uint64_t number) { sequence_number_ = number; }
   void set_source_rank(int rank) { source_rank_ = rank; }
   // It is Job::finish.

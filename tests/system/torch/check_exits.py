@@ -80,6 +80,25 @@ def exit_beside_receiving_daemon() -> None:
     print("OK")
 
 
+def exit_beside_daemon_with_lock() -> None:
+    lock, has_lock = threading.Lock(), threading.Event()
+
+    def receive_with_lock() -> None:
+        with lock, contextlib.suppress(RuntimeError):
+            has_lock.set()
+            dist.recv(torch.ones(1), 1)
+
+    dist.barrier()
+    if RANK == 0:
+        threading.Thread(target=receive_with_lock, daemon=True).start()
+        CHECKS.assertTrue(has_lock.wait(60))
+        dist.irecv(torch.ones(1), 1).get_future().then(lambda _: lock.acquire())
+    elif RANK == 1:
+        with CHECKS.assertRaisesRegex(RuntimeError, "its peer has ended"):
+            dist.recv(torch.ones(1), 0)
+    print("OK")
+
+
 def pause_with_raised_timeout() -> None:
     group = dist.new_group(timeout=datetime.timedelta(seconds=4))
     group.set_timeout(datetime.timedelta(minutes=2))

@@ -411,6 +411,35 @@ class LateCallbackTest(unittest.TestCase):
         make_complete_future().add_done_callback(lambda _: self.check_sum(100))
         self.finish_late_future(result)
 
+    def test_callback_of_the_groups_own_future_is_not_swapped(self) -> None:
+        future = dist.barrier(self.group, async_op=True).get_future()
+        result = self.start_late_future().then(lambda _: self.check_sum(1))
+        future.then(lambda _: self.check_sum(100)).wait()
+        self.finish_late_future(result)
+
+    def test_slow_callback_of_the_groups_own_future_is_not_swapped(self) -> None:
+        """Rank 0's futures complete after the attachments, and its first callback is passed."""
+        has_second_returned = threading.Event()
+
+        def call_first(_: Any) -> None:
+            if RANK == 0:
+                has_second_returned.wait(60)
+            self.check_sum(1)
+
+        if RANK != 0:
+            dist.recv(self.token, 0)
+        futures = [dist.barrier(self.group, async_op=True).get_future() for _ in range(2)]
+        if RANK != 0:
+            futures[1].wait()
+            futures[0].wait()
+        results = [futures[0].then(call_first), futures[1].then(lambda _: self.check_sum(100))]
+        for rank in RANKS[1:] if RANK == 0 else ():
+            dist.send(self.token, rank)
+        results[1].wait()
+        has_second_returned.set()
+        results[0].wait()
+        self.assertEqual(self.wrong_sums, [])
+
     def test_callbacks_of_one_loop_are_not_swapped(self) -> None:
         futures = {1: self.start_late_future(), 100: make_complete_future()}
         results = [
@@ -447,6 +476,19 @@ class LateCallbackTest(unittest.TestCase):
         self.finish_late_future(result)
         self.assertEqual(self.call_results, [True] * 3)
 
+    def test_ranks_may_differ_in_the_callbacks_of_the_groups_own_futures(self) -> None:
+        def call_sum(_: Any) -> None:
+            self.check_sum(1)
+
+        result = self.start_late_future().then(lambda _: None)
+        future = dist.barrier(self.group, async_op=True).get_future()
+        if RANK >= 2:
+            future.wait()
+        callback = call_sum if RANK else lambda _: self.check_sum(1)
+        future.then(callback).then(callback).wait()
+        self.finish_late_future(result)
+        self.assertEqual(self.call_results, [True] * 2)
+
     def test_collective_that_passes_a_receive_callback_has_no_wrong_sum(self) -> None:
         """Rank 0's message arrives only after its all-reduce. The other ranks' callbacks ran first."""
         group, token = dist.new_group(), torch.zeros(1)
@@ -470,6 +512,22 @@ class LateCallbackTest(unittest.TestCase):
 
 
 class KnownIssueCallbackTest(unittest.TestCase):
+    @unittest.expectedFailure
+    def test_direct_call_beside_a_passed_callback_matches_one_in_a_callback(self) -> None:
+        group, token, total = dist.new_group(), torch.zeros(1), torch.ones(1)
+        with contextlib.suppress(RuntimeError):
+            if RANK == 0:
+                result = dist.irecv(token, 1).get_future().then(lambda _: None)
+                dist.all_reduce(total, group=group)
+            else:
+                make_complete_future().then(lambda _: dist.all_reduce(total, group=group)).wait()
+        if RANK == 1:
+            dist.send(token, 0)
+        if RANK == 0:
+            result.wait()
+        dist.barrier()
+        self.assertEqual(total.item(), 4)
+
     @unittest.expectedFailure
     def test_direct_call_before_the_send_has_no_wrong_sum(self) -> None:
         """Only the callback's code differs from a program that must succeed."""

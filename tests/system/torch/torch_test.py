@@ -30,7 +30,7 @@ class SlowMatchingTest(TorchTestCase):
     def test_overlaps_layouts_mismatches_and_callbacks(self) -> None:
         self.variables["SPRAY_TORCH_THREADS"] = "2"
         for rank in self.start_script("tests/system/torch/check_matching.py"):
-            self.assertIn("\nOK (expected failures=1)\n", self.wait_for_success(rank))
+            self.assertIn("\nOK (expected failures=2)\n", self.wait_for_success(rank))
 
 
 class SlowExitTest(TorchTestCase):
@@ -50,6 +50,9 @@ class SlowExitTest(TorchTestCase):
 
     def test_daemon_thread_that_receives_does_not_abort_the_exit(self) -> None:
         self.check_case("exit_beside_receiving_daemon")
+
+    def test_callback_may_need_the_lock_of_a_daemon_thread_at_the_exit(self) -> None:
+        self.check_case("exit_beside_daemon_with_lock")
 
     def test_forked_child_does_not_hide_a_destroyed_group(self) -> None:
         self.check_case("destroy_group_beside_forked_child")
