@@ -38,6 +38,20 @@ enum class RunStage : std::uint8_t {
 // In `superseded_keys`: every earlier run that 0.4.0 stored, as a tombstone of that release means.
 inline constexpr RecordKey kAnyLegacyKey;
 
+// The end of `end_key` has outdated the records of `key` that have an epoch below `end_epoch`.
+struct OutdatedRun {
+  RecordKey key;
+  RecordKey end_key;  // `key`, or a run that superseded it.
+  std::uint64_t end_epoch = 0;
+
+  bool operator==(const OutdatedRun&) const = default;
+
+  template <typename Archive>
+  void visit_state(Archive& archive) {
+    archive(key, end_key, end_epoch);
+  }
+};
+
 // Later releases read every member but `progress`; a change needs a new kRecordFormatVersion.
 struct ReplicatedRecord {
   RecordKey key;
@@ -64,8 +78,8 @@ struct ReplicatedRecord {
   // It began as --resume in an empty directory, and found no record. It may replace a lost run.
   std::uint8_t adopts_records = 0;
   std::vector<RecordKey> superseded_keys;  // Discarded, or merged into this run.
-  // It takes no fault of these: they had live workers at other addresses, or have ended.
-  std::vector<RecordKey> concurrent_keys;
+  std::vector<RecordKey> concurrent_keys;  // They had live workers at other addresses.
+  std::vector<OutdatedRun> outdated_runs;  // It takes no fault from those records.
   // Earlier runs of another --join, which a worker held before it stored this record.
   std::vector<RecordKey> unresolved_keys;
   std::uint64_t discard_epoch = 0;  // It adopts no run whose coordinators all had a lower epoch.
@@ -83,7 +97,7 @@ struct ReplicatedRecord {
     archive(key, version, scenario_checksum, role, directory_ids, expected_worker_count,
             injected_faults, build_id, progress, stage, voter_ids, next_voter_ids, lineage_id,
             is_established, has_several_addresses, start_epoch, adopts_records, superseded_keys,
-            concurrent_keys, unresolved_keys, discard_epoch, accepted_epoch);
+            concurrent_keys, unresolved_keys, discard_epoch, accepted_epoch, outdated_runs);
   }
 };
 

@@ -181,23 +181,27 @@ std::vector<RecordKey> RecordSurvey::list_unfinished_keys() const {
   return keys;
 }
 
-std::vector<RecordKey> RecordSurvey::list_partly_ended_keys() const {
+std::vector<OutdatedRun> RecordSurvey::list_outdated_runs() const {
   const auto is_unfinished = [](const auto& entry) {
     return entry.second.stage != RunStage::kEnded;
   };
-  const auto has_ended_successor = [this](const Run& run) {
-    return std::ranges::any_of(runs_, [&](const auto& entry) {
-      return run.is_superseded_by(entry.second) && has_ended(entry.first);
-    });
-  };
-  std::vector<RecordKey> keys;
+  std::vector<OutdatedRun> outdated_runs;
   for (const auto& [key, run] : runs_) {
-    if (run.is_match() && std::ranges::any_of(run.records, is_unfinished) &&
-        (has_ended(key) || has_ended_successor(run))) {
-      keys.push_back(key);
+    if (!run.is_match() || std::ranges::none_of(run.records, is_unfinished)) {
+      continue;
+    }
+    for (const auto& [end_key, end_run] : runs_) {
+      if ((end_key == key || run.is_superseded_by(end_run)) && has_ended(end_key)) {
+        outdated_runs.push_back({key, end_key, end_run.get_newest().version.fencing_epoch + 1});
+      }
     }
   }
-  return keys;
+  return outdated_runs;
+}
+
+bool RecordSurvey::is_outdated(const OutdatedRun& run) const {
+  return !has_continued_after(run.key, run.end_epoch - 1) &&
+         std::ranges::count(runs_.at(run.key).get_newest().concurrent_keys, run.end_key) == 0;
 }
 
 std::vector<RecordKey> RecordSurvey::list_concurrent_keys() const {

@@ -64,7 +64,9 @@ class RecordSurvey {
   [[nodiscard]] std::vector<RecordKey> list_unfinished_keys() const;
   // Those with this scenario and name that have ended or whose superseding run has, and that are
   // unfinished in some worker's record.
-  [[nodiscard]] std::vector<RecordKey> list_partly_ended_keys() const;
+  [[nodiscard]] std::vector<OutdatedRun> list_outdated_runs() const;
+  // Whether that still holds for the newest record of `run.key`, which must have one.
+  [[nodiscard]] bool is_outdated(const OutdatedRun& run) const;
   // Those with this scenario and name that run at another address, beside this one.
   [[nodiscard]] std::vector<RecordKey> list_concurrent_keys() const;
   // Those of another --join that started before `start_epoch`, and are not known to be concurrent.

@@ -133,8 +133,11 @@ void RunReplication::handle_join(const JoinRequest& request, const ChannelPointe
 
 bool RunReplication::adopts_faults_of(const RecordKey& key) const {
   const ReplicatedRecord& record = consensus_.get_record();
-  return record.adopts_records != 0 && std::ranges::count(record.concurrent_keys, key) == 0 &&
-         consensus_.get_survey().has_continued_after(key, record.discard_epoch);
+  const RecordSurvey& survey = consensus_.get_survey();
+  return record.adopts_records != 0 && survey.has_continued_after(key, record.discard_epoch) &&
+         std::ranges::none_of(record.outdated_runs, [&](const OutdatedRun& run) {
+           return run.key == key && survey.is_outdated(run);
+         });
 }
 
 bool RunReplication::relate_other_runs() {
@@ -151,9 +154,12 @@ bool RunReplication::relate_other_runs() {
     has_changed |= !record.is_tentative() && add_key(record.concurrent_keys, key);
   }
   // Once the holders of its end are lost, such a run would look like a lost one.
-  for (const RecordKey& key : survey.list_partly_ended_keys()) {
-    if (key.run_id != record.key.run_id && add_key(record.concurrent_keys, key)) {
-      add_key(record.superseded_keys, key);
+  for (const OutdatedRun& run : survey.list_outdated_runs()) {
+    if (run.key.run_id != record.key.run_id && std::ranges::count(record.outdated_runs, run) == 0) {
+      record.outdated_runs.push_back(run);
+      if (survey.has_own_address(run.key)) {
+        add_key(record.superseded_keys, run.key);
+      }
       has_changed = true;
     }
   }

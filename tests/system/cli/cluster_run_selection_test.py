@@ -75,6 +75,21 @@ class SlowEarlierRunTest(SelectionTestCase):
 
         self.assert_fault_count(0, 0)
 
+    def test_a_run_that_has_continued_after_its_discard_keeps_its_faults(self) -> None:
+        self.kill_processes(self.start_faulty_run((0, 1, 2)))
+        self.finish_run([self.start_coordinator(1), self.start_worker(2)])
+        self.kill_processes(self.start_faulty_run((0, 1)))
+        shutil.rmtree(self.directory / "machine0")
+        coordinator, worker = self.start_run(0, (2,))
+        worker.send_signal(signal.SIGSTOP)
+
+        holder = self.start_worker(0)
+
+        coordinator.wait_for_log("has joined")
+        worker.send_signal(signal.SIGCONT)
+        self.finish_run([coordinator, worker, holder])
+        self.assert_fault_count(0, 2)
+
     def test_a_predecessor_finishes_with_the_fault_of_its_finished_successor(self) -> None:
         self.kill_processes(self.start_faulty_run((0,)))
         (self.directory / "machine0").rename(self.directory / "machine1")
