@@ -122,6 +122,9 @@ The slowest write of a 512-to-1 incast in us, on one seed:
 
 In the last row the probes delay the data beyond the senders' first timers, whose queries then fill the slow links. Without checks that begins at a larger size: 144 B take 151 us. No sender can know that rate before its first write.
 
+An independent test drew 760 healthy short incasts beside long writes. P4 held in all, but the p99 rose by 3% in the geometric mean, by over 20% in 44, and at worst by 49%.
+That was not traced. The likely cause is that a trimmed packet's retransmission prefers its own plane, whose queue is full.
+
 ## What is left open
 
 - A port that fails after the probes have passed. A write that is trimmed first, and whose retransmission meets that failure, needs two round trips and a loss timer.

@@ -38,3 +38,18 @@ fault = [{ target = "nic", nic = 0, kind = "degrade", rate = "5Gbps" }]
 traffic = [{ pattern = "incast", size = 4000 }]
 """
         )
+
+    @unittest.expectedFailure
+    def test_route_checks_do_not_slow_a_healthy_incast_beside_a_long_write(self) -> None:
+        tails_ns = []
+        for has_checks in ("true", "false"):
+            self.run_incast(f"""fabric = {{ hosts = 66, planes = 4 }}
+transport = {{ tail_parity = {has_checks} }}
+job = {{ steps = 3 }}
+traffic = [
+  {{ pattern = "incast", size = 5278, senders = 154, start = "20us" }},
+  {{ pattern = "incast", size = "4MB", senders = 1 }},
+]
+""")
+            tails_ns.append(self.read_summary("last")["traffic"][0]["writes"]["completion_ns"]["p99"])
+        self.assertLess(tails_ns[0], 1.2 * tails_ns[1])
