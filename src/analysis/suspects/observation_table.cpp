@@ -168,11 +168,14 @@ void ObservationTable::add_port_events(const Evidence& evidence) {
     std::ranges::sort(ports, {}, &std::pair<PortKey, PortEvents>::first);
     for (const auto& [port, events] : ports) {
       const Signal signal = port.state == PortState::kDown ? Signal::kPortDown : Signal::kPortSlow;
+      // A slow port's event has the time of its next fetch, which precedes the end of its backlog.
+      const Picoseconds fetch_time =
+          signal == Signal::kPortSlow ? scenario_.hardware.nic_latency.max : Picoseconds{0};
       log_.events.push_back({.route = {port.nic, port.nic, kNoSpine},
                              .plane = static_cast<std::uint8_t>(port.plane),
                              .signal = signal,
                              .time = events.first_time,
-                             .observation_time = events.first_time,
+                             .observation_time = events.first_time + fetch_time,
                              .count = static_cast<float>(events.count),
                              .duration = events.last_time - events.first_time});
       signalling_ports.at(get_port_index(signal))[port.nic] |= PlaneMask{1} << port.plane;

@@ -333,17 +333,23 @@ class SuspectFinder {
                                                  Likelihood& likelihood) const {
     const std::span<const Hypothesis> hypotheses = search_.get_model().at(component);
     std::vector<Hypothesis> faults;
-    bool is_certain = false;
+    std::vector<Hypothesis> certain_faults;
     for (const Hypothesis& hypothesis : hypotheses) {
       if (const Cause cause = classify_cause(scenario_, table_, hypothesis);
           cause != Cause::kCongestion) {
         faults.push_back(hypothesis);
-        is_certain |= cause == Cause::kFault;
+        if (cause == Cause::kFault) {
+          certain_faults.push_back(hypothesis);
+        }
       }
     }
     if (faults.empty()) {
       return {};
     }
+    // Events that congestion can have caused do not show that the others are the component's own.
+    const bool is_certain =
+        !certain_faults.empty() && (certain_faults.size() == faults.size() ||
+                                    !errors_.is_behind_other_faults(component, certain_faults));
     const bool has_congestion = faults.size() < hypotheses.size();
     std::vector<Assessment> assessments =
         assess_faults(component, std::move(faults), is_certain, likelihood);

@@ -112,6 +112,18 @@ class SuspectsScaleTest(SuspectsScaleTestCase):
                        {pattern="ring", size=2000000, rounds=6, placement="random"}]""")
         self.assertEqual(listed, set())
 
+    def test_incast_does_not_confirm_the_peer_of_a_slow_link(self) -> None:
+        faulty, _, confirmed = self.run_scenario("""
+            seed = 229
+            fabric = {hosts=16, nics_per_host=1, planes=2, nics_per_leaf=8, spines=4}
+            hardware = {preset="typical"}
+            job = {steps=40, step_period="2ms"}
+            traffic = [{pattern="permutation", size=7864320}, {pattern="incast", senders=15, size="512KiB"}]
+            fault = [{target="nic-link", nic=1, plane=1, kind="degrade", rate="50Gbps", at="20us"}]""")
+        self.assertEqual(confirmed, faulty)
+        for row in self.read_rows("last/suspects.csv"):
+            self.assertGreaterEqual(int(row["first_seen_ns"]), 20_000)
+
     def test_slow_links_that_carry_their_load_on_typical_hardware_are_listed(self) -> None:
         faulty, listed, confirmed = self.run_scenario("""
             fabric = {hosts=8, nics_per_leaf=16}
