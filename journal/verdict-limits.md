@@ -26,6 +26,8 @@ The first group's remaining paces are 0.55 or more. The second's go down to 0: t
 The exact pace at any size was not built. I estimate 7 GB for the main job's records and 70 s on one thread for its replay, although its lower bound passes.
 Records of the tail alone, within today's memory, would cover its last 42 us. The senders' acknowledged bytes are what the [online design](pace-and-control.md#acknowledged-bytes) used, with a hook for each ACK.
 
+The recovery test lacks the exact share too. An independent test found 2 of 261 jobs `held` as large steps that exceed the recovery limit as small ones. That needs the same records, and was not attempted.
+
 ## A harmless outage
 
 An outage of 300 ns that destroys at most two packets is `broken` in 7 of 40 seeds of an uneven all-to-all. The healthy paces of that job range from 0.5 to 1.0.

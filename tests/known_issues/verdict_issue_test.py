@@ -25,6 +25,17 @@ fabric = {hosts=16, nics_per_host=1, nics_per_leaf=8, planes=2}
 traffic = [{pattern="all-to-all", size=["200kB", "2MB"]}, {pattern="ring", size=1, every=2}]
 fault = [{target="nic-link", plane=0, nic=0, kind="down", at="30us", silent=true}]
 """
+# The same holds for its last block.
+SHARED_SENDERS = """
+seed = 1103
+job = {first_step=1, step_period="100us"}
+fabric = {hosts=10, nics_per_host=1, planes=3, nics_per_leaf=4, spines=2, link_rate="25Gbps", link_delay="8us"}
+transport = {timeout="5ms"}
+traffic = [{pattern="all-to-all", size=833333, jitter="200us"},
+           {pattern="permutation", size=[468751, 11250000], hosts="0-7"},
+           {pattern="ring", size=1, writes=8, every=1000}]
+fault = [{target="spine", kind="down", at="100us"}]
+"""
 
 
 class ControlTestCase(CliTestCase):
@@ -55,6 +66,15 @@ class SlowKnownIssueVerdictTest(ControlTestCase):
             self.run_with_control(UNEVEN_STEP, f"--set=traffic.1.size={size}")["promises"][2] for size in ("1", "64GiB")
         )
         self.assertEqual(large["limit_exceeded"], small["limit_exceeded"])
+
+    @unittest.expectedFailure
+    def test_large_step_does_not_hide_a_slow_recovery(self) -> None:
+        self.write_file("job.toml", SHARED_SENDERS)
+        flags = []
+        for size in ("1", "64GiB"):
+            self.compute_digest("job.toml", f"--set=traffic.2.size={size}")
+            flags.append(self.read_summary("last")["promises"][2]["limit_exceeded"])
+        self.assertEqual(flags[1], flags[0])
 
 
 class KnownIssueFaultCostTest(ControlTestCase):
