@@ -4,3 +4,5 @@ Suspected by an independent test, and reproduced with `strace -e inject` and the
 
 If the first `write` to that eventfd fails, the open of a served endpoint hangs, in 2 of 5 runs: Asio ignores the result, and its thread is then never woken.
 Linux does not fail the addition of 1 to a new eventfd. It takes a tracer, or a seccomp filter that forbids that `write`.
+
+`SlowKnownIssueFailedWakeTest` shows it with such a filter.
