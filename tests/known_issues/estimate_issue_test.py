@@ -10,6 +10,13 @@ fabric = { hosts = 128 }
 traffic = [{ pattern = "incast", size = "8MiB", senders = 512 }]
 """
 
+LATENCY_SCENARIO = """
+fabric = { hosts = 32 }
+hardware = { nic_latency = "100us" }
+transport = { path_selection = "ecmp", queue_pairs = 16, congestion_control = "dcqcn" }
+traffic = [{ pattern = "all-to-all", size = "256KiB" }]
+"""
+
 PARITY_SCENARIO = """
 fabric = { hosts = 64, nics_per_leaf = 256 }
 transport = { mtu = 9000 }
@@ -32,6 +39,10 @@ class SlowKnownIssueMemoryEstimateTest(CliTestCase):
     @unittest.expectedFailure
     def test_parity_of_real_payloads_in_writes_of_one_stripe(self) -> None:
         self.assertLess(self.measure_ratio(PARITY_SCENARIO, 2), 1.5)
+
+    @unittest.expectedFailure
+    def test_ecmp_with_a_long_nic_latency(self) -> None:
+        self.assertGreater(self.measure_ratio(LATENCY_SCENARIO, 1), 0.9)
 
     @unittest.expectedFailure
     def test_long_incast_in_a_small_fabric(self) -> None:

@@ -1,9 +1,13 @@
 """Expected failures of forecasts. See docs/known-issues.md."""
 
 import json
+import sys
 import unittest
+from pathlib import Path
 
-from cli_testing import CliTestCase
+from cli_testing import PROGRAM, CliTestCase, run_program
+
+SURVEY_PATH = Path(__file__).resolve().parents[2] / "bench/forecast/restart_accuracy.py"
 
 # Without faults, its steps become 2 us slower within 500 steps. The faults delay that.
 DRIFTING_SCENARIO = """
@@ -39,3 +43,15 @@ class SlowKnownIssueForecastTest(CliTestCase):
         is_covered = lost_ns["low"] <= expected_ns <= lost_ns["high"]
         is_near = expected_ns / 2 <= lost_ns["estimate"] <= 2 * expected_ns
         self.assertTrue(is_covered or is_near, (expected_ns, lost_ns))
+
+
+class SlowKnownIssueRestartForecastTest(CliTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        options = ("--first-seed=9068", "--count=1")
+        command = [sys.executable, "-B", str(SURVEY_PATH), PROGRAM, "survey", *options]
+        self.output = run_program(command, self.directory, check=True).stdout
+
+    @unittest.expectedFailure
+    def test_restarts_of_ecmp_beside_dead_ports(self) -> None:
+        self.assertIn("covered 1 of 1", self.output)
