@@ -179,3 +179,16 @@ The last was adopted, with 100 for 90, which leaves the warm-up of the first 141
 
 What remains is the job's own drift. With a block in every 20th step, the healthy steps of seed 7175 go from 1.0 to 3.3 us above their ideal time within 500 steps, and faults delay that. In seed 7275 they gain 0.5 ms in all that way.
 No run of 48 steps shows it, and the samples see only the faults' direct cost. Such jobs lose under 0.5 us a step.
+
+### New seeds of the release
+
+The target was 90 of 100 covered, none off by over 2 outside its interval, and a median error of 6%. Seeds from 9001, with the final estimator:
+
+| Jobs | Count | Median error | Covered | Off by 2 outside the interval |
+| --- | --- | --- | --- | --- |
+| With restarts | 48 | Below 0.1% | 43 | 0 |
+| Without | 52 | 9.2% | 45 | 2: seeds 9144 and 9145, which lose -46 and 207 us |
+| All | 100 | 2.1% | 88 | 2 |
+
+So only the median meets it. The five misses with restarts all use ECMP, and are 2% to 21% off. The earlier estimator has the same error in four of them; I have not traced their causes, nor those of the two others.
+Seed 7093 is now 36% low, for 75%, and still outside its interval.

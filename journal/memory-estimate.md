@@ -85,3 +85,12 @@ Not changed: a run on workers peaked at 766 and at 1,044 MiB in two builds on a 
 A fit would drop the workers' share of 23%, because most of these runs end before a checkpoint. Accumulators that only refer to their packets would remove the rest of the parity's term, but change the decoder that real hosts share.
 
 `EstimateTest` has peaks of each row.
+
+On 200 new runs above 500 MiB, the target of all within 0.9 to 1.5 is missed, and the survey shows almost no gain:
+
+| Estimate | Within | Below | Range | Within, of the 50 on workers |
+| --- | ---: | ---: | --- | ---: |
+| Before these changes | 182 | 13 | 0.63 to 1.9 | 38 |
+| Final | 183 | 12 | 0.67 to 2.3 | 39 |
+
+The survey draws no long cables. An independent test then found 0.35 for an all-to-all with ECMP, 16 queue pairs and a NIC latency of 100 us, which I have not traced.
