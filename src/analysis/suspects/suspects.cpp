@@ -333,23 +333,24 @@ class SuspectFinder {
                                                  Likelihood& likelihood) const {
     const std::span<const Hypothesis> hypotheses = search_.get_model().at(component);
     std::vector<Hypothesis> faults;
-    std::vector<Hypothesis> certain_faults;
+    std::vector<Hypothesis> own_faults;  // Without the late reports that congestion can explain.
+    bool is_certain = false;
     for (const Hypothesis& hypothesis : hypotheses) {
       if (const Cause cause = classify_cause(scenario_, table_, hypothesis);
           cause != Cause::kCongestion) {
         faults.push_back(hypothesis);
-        if (cause == Cause::kFault) {
-          certain_faults.push_back(hypothesis);
+        is_certain |= cause == Cause::kFault;
+        if (cause == Cause::kFault || hypothesis.population.signal != Signal::kReportedLate) {
+          own_faults.push_back(hypothesis);
         }
       }
     }
     if (faults.empty()) {
       return {};
     }
-    // Events that congestion can have caused do not show that the others are the component's own.
-    const bool is_certain =
-        !certain_faults.empty() && (certain_faults.size() == faults.size() ||
-                                    !errors_.is_behind_other_faults(component, certain_faults));
+    // Those reports do not show that the other events are the component's own.
+    is_certain = is_certain && (own_faults.size() == faults.size() ||
+                                !errors_.is_behind_other_faults(component, own_faults));
     const bool has_congestion = faults.size() < hypotheses.size();
     std::vector<Assessment> assessments =
         assess_faults(component, std::move(faults), is_certain, likelihood);
