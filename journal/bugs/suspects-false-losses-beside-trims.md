@@ -9,5 +9,6 @@
   Excusing every report on the routes of a fault in another plane was not built: 3% of the dead links of meridian-field.toml share their site with another.
   Comparing the losses with the site's duplicates in the other planes fixed the main job, but none of the survey's four links.
   The limit first applied to every component. That lost 5 confirmed core links of one run, since the cores of a spine are one site and dilute the losses of one.
+- **Result.** The full-size evidence gives 26 of 26 and nothing else. The limit was chosen on 680 seeds of the [survey](../../docs/suspects.md#accuracy), where it removes 4 healthy rows. All 2,000 have 9 left. The survey ran before the route checks returned.
 - **Cost.** A link that loses under 0.5%, only while its routes trim, is not listed by the reports alone.
 - **Test.** `SlowAddedEventTest.OnlyManyLossesBesideTrimsListALink`.
