@@ -116,7 +116,8 @@ class ServeTest(ServeTestCase):
         self.assertIn("PASSED", self.finish_client(client))
 
     def test_all_reduce_survives_injected_plane_failure(self) -> None:
-        cluster = self.start_cluster("--workers=3", "--output=results")
+        # The pause below lasts for two commands, and must not count as the clients' crash.
+        cluster = self.start_cluster("--workers=3", "--output=results", "--worker-timeout=200s")
         client = self.start_client("ring_all_reduce", "16", "16384", "40")
         while "attached clients: 16\n" not in self.run_spray("status", "results"):
             self.assertIsNone(client.poll())
