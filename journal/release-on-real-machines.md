@@ -11,3 +11,21 @@ One machine cannot answer these: it has no power losses that spare the other wor
 
 One run of 0bef5f77 with default options took 1,129 s, for 20 steps in 10 runs. Faults cost 2.13 h, or 0.296% (0.278% to 0.314%): 2.08 h of capacity, 2.79 min of the transport, and no restart.
 0.4.0 had given 2.14 h. The month has no restart, and the corrections concern mostly those. The later change of the warm-up begins after 141 sampled steps, so it does not affect this job.
+
+## Two steps through failures
+
+A request for 1,000 machines was refused, and 500 was the largest size. 498 workers had one core each, and two further machines of four cores could coordinate. 14 machines had rehearsed the sequence with 1,024 hosts.
+The command was `spray run scenarios/meridian.toml --set job.steps=2 --resume --expect-workers 498`, with `make build` of 4aa4a4c5. One run:
+
+| Seconds | Event | Result |
+| --: | --- | --- |
+| 6 | The first epoch | 426 owners and 72 spares |
+| 8 | `spray inject`: a spine is silently down for 1 ms of the second step | Confirmed. It lost 109,424 packets |
+| 19 | Two owners lose their power, a second apart, and restart | No rollback |
+| 50 | Two workers, one of them an owner, are paused for 12 s | Lost after 7.5 s; no rollback |
+| 81 | Eight workers, seven of them owners, are cut off for 25 s | Lost after 7.5 s; no rollback. They joined again |
+| 238 | The coordinator's machine is destroyed in the second step; the command starts on the other, in an empty directory | After 24 s it had the fault, the first step's rows and the last checkpoint |
+| 272, 292 | Two more power losses | No rollback |
+| 426 | The end | All 134,217,728 writes are ok; 1.006 and 1.008 of the ideal time; 27 suspects for 27 faults |
+
+P3 reads `inconclusive` for the two steps: in the second, the bound on one NIC's pace is 83% for 20 us, beside the faults that remain from the first.
