@@ -46,6 +46,9 @@ The campaign also found a worker that stayed with a standby coordinator for ever
 | Failures of each of 13 kinds | 58 to 86 |
 | Seeds that did not finish | 4. In one a worker stayed with the standby. In three the simulated transport never ended a write, which is no fault of the takeover |
 
+200 further seeds ran after [the establishment of a start](bugs/first-voters-are-no-majority.md), with 396 finished jobs, 2,132 confirmed faults, and no missing or foreign one.
+Two seeds did not finish because of the simulated transport: [an endless loop](bugs/paced-route-search-never-ends.md), and a write that never ended. Both are fixed.
+
 ## What no protocol can decide
 
 **A takeover from a first start.** Take two histories. In one, nothing has run. In the other, a run confirmed a fault, and then the coordinator's disk and every worker's were lost.

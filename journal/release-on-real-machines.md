@@ -28,4 +28,17 @@ The command was `spray run scenarios/meridian.toml --set job.steps=2 --resume --
 | 272, 292 | Two more power losses | No rollback |
 | 426 | The end | All 134,217,728 writes are ok; 1.006 and 1.008 of the ideal time; 27 suspects for 27 faults |
 
+One process ran the saved scenario.toml in 320 s, on 32 cores. **Its digest (27281816e8c134d3), writes.csv, throughput.csv, suspects.csv and scenario.toml are equal**, and so is summary.json without `run`.
+
 P3 reads `inconclusive` for the two steps: in the second, the bound on one NIC's pace is 83% for 20 us, beside the faults that remain from the first.
+
+## What the last fixes cost on one machine
+
+The main job on 32 vCPUs of an AMD EPYC, with `make build`, in two series of alternating runs. Both later commits gave the digest e8e87126a7e5957e, no failed write and 1.006 of the ideal time.
+
+| Earlier commit | Wall seconds | Later commit | Wall seconds |
+| --- | --- | --- | --- |
+| 2f3c583d | 237, 215, 186 | 553e92bc | 214, 191, 189 |
+| f9ba7053 | 211, 190, 180 | da88c911 | 188, 189, 187 |
+
+Neither series shows a difference beyond the spread of its runs. The peak was about 35,100 MiB.

@@ -12,8 +12,11 @@ The failed sample was charged to the later outage. Since [the failures are surve
 
 ## Fix
 
-An incident below the timeout that is charged with a failed sample fails the step that it overlaps. Such a failure is still found only if a sample has its step.
+An incident that is charged with a failed sample, and could not have failed that step alone, fails the step that it overlaps. Such a failure is still found only if a sample has its step.
+The first version required an incident below the timeout. A second independent test showed that a longer one can begin before the step: 0.45% for 10.5%.
+
+Of 90 new jobs with such outages, 3 had their restarts outside the interval with the first version, and 1 has now. The opposite error remains, and is not traced: a restart that the run does not have (`KnownIssueAdjacentOutageTest`).
 
 ## Test
 
-`JointFailureForecastTest.test_two_outages_below_the_timeout_fail_a_step_together`.
+`JointFailureForecastTest.test_two_outages_below_the_timeout_fail_a_step_together`, and the next.

@@ -156,13 +156,17 @@ void FailureSurvey::explain_failed_steps(bool is_final) {
     if (!failed.incidents || failed.incidents->empty()) {
       return true;
     }
+    const auto charge_failure = [&](ProbedIncident& probed) {
+      probed.has_joint_failure |= !job_->can_fail_step(
+          probed.incident.fault, *loads_, failed.step.start, failed.step.start + ideal_time_);
+    };
     for (const ClassifiedIncident& incident : *failed.incidents) {
       const auto entry = probed_incidents_.find(incident.id);
       if (entry == probed_incidents_.end() || !entry->second.has_start_probe) {
         unprobed = &incident;
       } else if (const auto range = entry->second.find_failure_end();
                  range && failed.step.start < range->second) {
-        entry->second.explains_failed_step = true;
+        charge_failure(entry->second);
         return true;
       }
     }
@@ -173,7 +177,7 @@ void FailureSurvey::explain_failed_steps(bool is_final) {
     ProbedIncident& probed =
         probed_incidents_.try_emplace(cause.id, ProbedIncident{cause}).first->second;
     probed.outcomes[failed.step.start] = true;
-    probed.explains_failed_step = true;
+    charge_failure(probed);
     return true;
   });
   count_failures();
@@ -445,9 +449,7 @@ FailureSpan FailureSurvey::draw_span(const ClassifiedIncident& incident,
   if (const auto entry = probed_incidents_.find(incident.id);
       entry != probed_incidents_.end() && !entry->second.outcomes.empty()) {
     FailureSpan span = compute_span(entry->second, end_quantile);
-    span.is_joint =
-        entry->second.explains_failed_step &&
-        incident.fault.end - incident.fault.start < job_->get_scenario().transport.timeout;
+    span.is_joint = entry->second.has_joint_failure;
     return span;
   }
   if (!is_eligible(incident)) {

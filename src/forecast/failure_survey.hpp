@@ -19,7 +19,7 @@ struct FailureSpan {
   Picoseconds end{0};
   double probability = 0.0;  // For each of those steps.
   bool is_drawn = false;     // Another course can have another span.
-  // The incident is shorter than the timeout, but a sample of the job failed with it and others.
+  // A sample failed with this incident and others, in a step that it could not fail alone.
   bool is_joint = false;
 };
 
@@ -59,7 +59,7 @@ class FailureSurvey {
     std::map<Picoseconds, bool> outcomes{};  // By a step's start: whether it failed.
     bool is_pending = false;
     bool is_masked = false;  // The step before it failed, so its probes omit all other incidents.
-    bool explains_failed_step = false;  // One of add_failed_step.
+    bool has_joint_failure = false;  // See FailureSpan::is_joint.
     bool has_earlier_step = false;      // The step before it has been simulated.
     bool has_start_probe = false;
     bool has_end_probe = false;

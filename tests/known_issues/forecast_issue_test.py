@@ -55,3 +55,27 @@ class SlowKnownIssueRestartForecastTest(CliTestCase):
     @unittest.expectedFailure
     def test_restarts_of_ecmp_beside_dead_ports(self) -> None:
         self.assertIn("covered 1 of 1", self.output)
+
+
+class KnownIssueAdjacentOutageTest(CliTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        scenario = """
+seed = 166
+fabric = { hosts = 8, nics_per_host = 1, planes = 1, nics_per_leaf = 4, spines = 2 }
+transport = { timeout = "10ms" }
+job = { steps = 100, step_period = "4ms", restart_time = "200ms" }
+traffic = [{ pattern = "all-to-all", size = "16KiB" }]
+fault = [
+  { target = "fabric-link", leaf = 0, spine = 0, plane = 0, kind = "down", at = "170ms", duration = "100ms" },
+  { target = "fabric-link", leaf = 1, spine = 1, plane = 0, kind = "down", at = "199ms", duration = "8ms" },
+  { target = "spine", spine = 1, plane = 0, kind = "down", at = "208ms", duration = "11ms" },
+]
+"""
+        self.write_file("job.toml", scenario)
+        self.compute_digest("job.toml")  # No step fails.
+        self.run_spray("forecast", "job.toml", "--duration=400ms", "--threads=2", "--output=out")
+
+    @unittest.expectedFailure
+    def test_outages_that_fail_no_step_give_no_restart(self) -> None:
+        self.assertEqual(json.loads(self.read_file("out/forecast.json"))["restarts"]["low"], 0)

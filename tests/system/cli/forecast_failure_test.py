@@ -35,6 +35,19 @@ fault = [
   { target = "spine", kind = "down", plane = 0, spine = 1, at = "2385ms", duration = "50ms" },
 ]
 """
+# The step at 1000 ms meets only 9 ms of the second fault.
+EARLY_OUTAGE = """
+seed = 155
+fabric = { hosts = 8, nics_per_host = 1, planes = 1, nics_per_leaf = 4, spines = 2 }
+transport = { timeout = "10ms" }
+job = { steps = 200, step_period = "20ms", restart_time = "200ms" }
+traffic = [{ pattern = "all-to-all", size = "16KiB" }]
+fault = [
+  { target = "fabric-link", leaf = 0, spine = 0, plane = 0, kind = "down", at = "970ms", duration = "100ms" },
+  { target = "spine", spine = 1, plane = 0, kind = "down", at = "998ms", duration = "11ms" },
+  { target = "fabric-link", leaf = 1, spine = 1, plane = 0, kind = "down", at = "1007ms", duration = "6ms" },
+]
+"""
 # Beside the first fault, the other two cut a route from 999 to 1013 ms.
 SHORT_OUTAGES = """
 fabric = { hosts = 8, nics_per_host = 1, planes = 1, nics_per_leaf = 4, spines = 2 }
@@ -167,7 +180,13 @@ class JointFailureForecastTest(CliTestCase):
         self.assertEqual(restarts["estimate"], 60)
 
     def test_two_outages_below_the_timeout_fail_a_step_together(self) -> None:
-        self.write_file("job.toml", SHORT_OUTAGES)
+        self.check_one_restart(SHORT_OUTAGES)
+
+    def test_a_longer_outage_that_began_before_the_step_fails_it_with_another(self) -> None:
+        self.check_one_restart(EARLY_OUTAGE)
+
+    def check_one_restart(self, scenario: str) -> None:
+        self.write_file("job.toml", scenario)
         self.run_spray("run", "job.toml", "--threads=1", "--output=run", expected_status=1)
 
         self.run_spray("forecast", "job.toml", "--duration=4s", "--samples=40", "--threads=2", "--output=out")
