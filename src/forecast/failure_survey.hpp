@@ -60,7 +60,7 @@ class FailureSurvey {
     bool is_pending = false;
     bool is_masked = false;  // The step before it failed, so its probes omit all other incidents.
     bool has_joint_failure = false;  // See FailureSpan::is_joint.
-    bool has_earlier_step = false;      // The step before it has been simulated.
+    bool has_earlier_step = false;   // The step before it has been simulated.
     bool has_start_probe = false;
     bool has_end_probe = false;
     bool fails_at_start = false;
