@@ -16,6 +16,7 @@ BUILD_DIRECTORY = Path(os.environ["SPRAY_BUILD_DIRECTORY"])
 PROGRAM = str(BUILD_DIRECTORY / "bin" / "spray")
 TIMEOUT = 120
 RESET_RULE = "tcp dport 7500-7507 reject with tcp reset"
+SYN_COUNTER = "tcp flags & (syn | ack) == syn counter"
 
 
 @unittest.skipUnless(can_create_namespaces(), "needs root, namespaces, ethtool, ip and nft")
@@ -205,7 +206,8 @@ class RejectedPortTestCase(NamespaceTestCase):
         client_process, _ = self.pause_peer(*rules, timeout_ms=15_000)
         time.sleep(6)  # A fifth of the timeout, and more.
 
-        self.assertIsNone(client_process.poll())
+        if client_process.poll() is not None:
+            self.fail(client_process.communicate()[0])
 
 
 class SlowRejectedPortTest(RejectedPortTestCase):
@@ -214,6 +216,11 @@ class SlowRejectedPortTest(RejectedPortTestCase):
 
     def test_nor_does_a_rejected_liveness_port(self) -> None:
         self.check_paused_peer("tcp dport 7500-7507 reject")
+
+    def test_accepted_liveness_probe_does_not_fail_a_paused_peer(self) -> None:
+        self.block_liveness_watch()  # An open one would replace the probe.
+        self.check_paused_peer(f"tcp dport 7500-7507 {SYN_COUNTER}")
+        self.wait_until(lambda: "packets 0 " not in self.server.run_tool("nft list ruleset"))
 
     def test_an_unanswered_liveness_probe_is_closed(self) -> None:
         self.block_liveness_watch()  # An open one would replace the probe.
@@ -297,6 +304,9 @@ class DownInterfaceTest(NamespaceTestCase):
 class SlowEndedPeerTest(NamespaceTestCase):
     def test_one_refusal_is_enough_for_a_peer_that_has_acknowledged_nothing(self) -> None:
         self.admit_one_refusal(self.server.add_filter_rule)
+        # The server's watch expires after 3 s. Its reset would replace the refusal.
+        self.server.run_tool("sysctl net.ipv4.tcp_syn_retries=1")
+        self.client.add_filter_rule(f"{SYN_COUNTER} drop")
         self.client.add_filter_rule("udp length > 1000 counter drop")  # The server's reply.
         self.client.add_filter_rule("ip protocol udp drop")
         address = f"{self.server.get_address()}:7471"
@@ -308,6 +318,7 @@ class SlowEndedPeerTest(NamespaceTestCase):
             PROGRAM, "perf", "latency", "--connect", address, "--size=1024", variables=variables
         )
         self.wait_until(lambda: "packets 0 " not in self.client.run_tool("nft list ruleset"))
+        self.wait_until(lambda: self.server.run_tool("ss --tcp --no-header state syn-sent") == "")
         client_process.kill()
         self.client.run_tool("nft flush ruleset")
 
